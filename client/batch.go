@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -219,9 +221,10 @@ func (b *batch) commit(e *epoch, stateID nfsclient.StateID) {
 	}
 	err := e.session.CommitLayout(e.lifetime, n.id, stateID, ranges, b.update.size)
 	e.checkRevocation(err)
+	isRejected := nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC) // No unit accepts the metadata archive.
 	if isTransient(err) {
 		wait.Sleep(e.lifetime, serverRetryDelay)
-	} else if err != nil {
+	} else if err != nil && !isRejected {
 		// The server and this client disagree about the layout. A new key resets both.
 		e.revoke(err)
 	}
@@ -231,6 +234,8 @@ func (b *batch) commit(e *epoch, stateID nfsclient.StateID) {
 		n.committedSize, b.update = max(n.committedSize, b.update.size), layoutUpdate{}
 	} else if e.lifetime.Err() != nil {
 		b.failure, n.mustRecover = failureUnsettled, true
+	} else if isRejected {
+		b.failure, n.mustRecover = failureRejected, true
 	}
 	b.countCompletionAndUnlock()
 }

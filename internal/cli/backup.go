@@ -27,9 +27,8 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save a snapshot of the metadata",
-		Long: `The backup holds the namespace and the extent maps, not the images' data. It is
-for the loss of every server's disk while the units survive: see 'fencefs server
-restore --help'. The units keep what a restore needs for at least a day.`,
+		Long: `The backup holds the namespace and the extent maps, not the images' data. A restore
+needs it only if no unit has the metadata archive: see 'fencefs server restore --help'.`,
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	serverName := command.Flags().String("server", "", "save what the server `NAME` has, which may be behind; it needs no leader")
@@ -68,20 +67,19 @@ func downloadBackup(ctx context.Context, client *admin.Client, serverName string
 func newServerRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore [BACKUP]",
-		Short: "Rebuild the metadata from a backup or the archive",
+		Short: "Rebuild the metadata from the archive on the units",
 		Long: `Use it only if 'fencefs recover' advises it. Stop every server and empty its data
 directory. With the units running, run this once, with one server's configuration.
 Then start all servers.
 
-It uses the newest replica of each unit, and follows relocations and drains. If it
+It replays the archive, and uses the newest replica of each unit. If it
 would lose data that a disk may still hold, it changes nothing, and names the images
 and the flag that accepts the loss.
 
-Every host is fenced, and every guest must be restarted. If the units hold a metadata
-archive, it is replayed, and BACKUP is optional. Otherwise images and extents created
-after the backup are lost. Blocks that have been freed since then read as zeros,
-never as another image's data, and the command names the images affected.`,
-		Example: "  fencefs server restore metadata.backup --config /etc/fencefs/server0/config.toml",
+Every host is fenced, and every guest must be restarted. BACKUP is needed only if no
+unit has an archive. Images and extents created after it are then lost. Blocks that
+have been freed since read as zeros, and the command names the images affected.`,
+		Example: "  fencefs server restore --config /etc/fencefs/server0/config.toml",
 	}
 	var options restore.Options
 	command.Flags().StringSliceVar(&options.LostUnits, "lost-unit", nil, "if the unit `NAME` is unusable, remove it; its blocks then read as zeros; repeatable")
@@ -89,7 +87,7 @@ never as another image's data, and the command names the images affected.`,
 	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
 	command.Flags().BoolVar(&options.DiscardsLaterChanges, "discard-later-changes", false, "restore BACKUP although the archive is newer; blocks reused since read as zeros")
-	unitURLs := command.Flags().StringArray("unit-url", nil, "`NAME=URL` of a third-party unit that was added, or got another secret, after the backup; repeatable")
+	unitURLs := command.Flags().StringArray("unit-url", nil, "`NAME=URL` of a third-party unit that no readable metadata has, or has with another secret; repeatable")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {
 		var backup io.Reader
 		subject := "from the archive"

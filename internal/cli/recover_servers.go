@@ -9,7 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 )
 
-const restoreLoss = "images and extents that were created after that state; every guest must be restarted"
+const restoreLoss = "nothing that was saved, but every guest must be restarted. Without an archive, the images and extents that were created after that state"
 
 // serverSurvey divides the voters of a cluster without a leader.
 type serverSurvey struct {
@@ -35,10 +35,10 @@ func diagnoseServers(reports []admin.ServerReport) admin.Finding {
 		finding.Cause = "no server answers with this configuration's credentials"
 		finding.Remedy, finding.Loss = "start every server, with an empty data directory if its disk is lost, and run this command again", "nothing"
 	case len(survey.withLog) == 0:
-		finding.Remedy = "mount the servers' disks. If all are lost, restore the newest backup: see 'fencefs server restore --help'. For a new cluster, run 'fencefs bootstrap'"
+		finding.Remedy = "mount the servers' disks. If all are lost, restore the units' archive, or if they have none, restore the newest backup: see 'fencefs server restore --help'. For a new cluster, run 'fencefs bootstrap'"
 		finding.Loss = "with a restore, " + restoreLoss
 	case len(intact) == 0 || slices.ContainsFunc(survey.withLog, func(report admin.ServerReport) bool { return report.NeedsRestore }):
-		finding.Remedy = fmt.Sprintf("save the newest remaining state with 'fencefs backup --server %s FILE', and restore it unless you have a newer backup: see 'fencefs server restore --help'",
+		finding.Remedy = fmt.Sprintf("restore the units' archive: see 'fencefs server restore --help'. In case they have none, first save the newest remaining state with 'fencefs backup --server %s FILE'",
 			survey.withLog[0].Name)
 		finding.Loss = restoreLoss
 	case slices.ContainsFunc(survey.withLog, func(report admin.ServerReport) bool { return report.HasConflict }):

@@ -3,7 +3,7 @@
 // "mutation", IsDisabled is constant false and the compiler drops its branches.
 package mutation
 
-// EnvironmentVariable names the Protection that a mutation build removes.
+// EnvironmentVariable names the protections that a mutation build removes, separated by commas.
 const EnvironmentVariable = "FENCEFS_DISABLED_PROTECTION"
 
 // Protection names one safety mechanism.
@@ -30,6 +30,8 @@ const (
 	ConfirmLocalReads Protection = "confirm-local-reads"
 	// ReconcileServingPrimary gives a serving primary its next epoch, even if it was never reconciled. Without it, a pair can stay down.
 	ReconcileServingPrimary Protection = "reconcile-serving-primary"
+	// StartArchive replaces the reuse logs by the archive. Without it, a cluster stays as it is in the middle of an upgrade.
+	StartArchive Protection = "start-archive"
 	// WaitForArchive withholds a reply until an archive has the changes that it shows.
 	WaitForArchive Protection = "wait-for-archive"
 )

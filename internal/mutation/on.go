@@ -2,9 +2,13 @@
 
 package mutation
 
-import "os"
+import (
+	"os"
+	"slices"
+	"strings"
+)
 
-var disabled = Protection(os.Getenv(EnvironmentVariable))
+var disabled = strings.Split(os.Getenv(EnvironmentVariable), ",")
 
 // IsDisabled reports whether EnvironmentVariable names protection.
-func IsDisabled(protection Protection) bool { return protection == disabled }
+func IsDisabled(protection Protection) bool { return slices.Contains(disabled, string(protection)) }

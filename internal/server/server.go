@@ -18,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
@@ -182,8 +183,10 @@ func (s *server) checkReadiness(context.Context) (err error) {
 func (s *server) newUnitsConfig() units.Config {
 	return units.Config{
 		Dial: s.newUnitDialer().DialContext, Secret: s.secret, Logger: s.node.Logger,
-		NewTLSConfig:   func(name string) *tls.Config { return s.node.Credentials.NewClientConfig(pki.RoleUnit, name) },
-		SuspendTimeout: s.settings.LeaseTime.Duration,
-		WitnessTime:    companion.HeartbeatInterval + companion.FailoverTimeout,
+		NewTLSConfig:    func(name string) *tls.Config { return s.node.Credentials.NewClientConfig(pki.RoleUnit, name) },
+		SuspendTimeout:  s.settings.LeaseTime.Duration,
+		WitnessTime:     companion.HeartbeatInterval + companion.FailoverTimeout,
+		ConfiguredUnits: s.settings.Units,
+		KeepsReuseLog:   mutation.IsDisabled(mutation.StartArchive),
 	}
 }

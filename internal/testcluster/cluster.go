@@ -6,12 +6,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/pki"
 )
 
@@ -29,6 +31,9 @@ const (
 // 4 GiB and no agent. A negative UnitCount gives no unit. Fault injection is always on.
 type Options = localcluster.Options
 
+// WithoutArchive, in Options.Environment, keeps a cluster on the reuse log, as it is until an upgrade has completed its first archive.
+const WithoutArchive = mutation.EnvironmentVariable + "=" + string(mutation.StartArchive)
+
 // Cluster is a local cluster whose helper methods fail the test on an error.
 type Cluster struct {
 	*localcluster.Cluster
@@ -45,7 +50,9 @@ func Open(t testing.TB, options Options) *Cluster {
 	options.UnitCount = max(cmp.Or(options.UnitCount, 2), 0)
 	options.UnitSize = cmp.Or(options.UnitSize, 4*config.GiB)
 	options.FaultInjection, options.ConfigureUnit = true, selectStoreEngine(options.ConfigureUnit)
-	if options.Binary == "" {
+	if options.Binary == "" && slices.Contains(options.Environment, WithoutArchive) {
+		options.Binary = BuildBinary(t, "mutation")
+	} else if options.Binary == "" {
 		options.Binary = BuildBinary(t)
 	}
 	options.Environment = append([]string{raceDetectorOptions}, options.Environment...)

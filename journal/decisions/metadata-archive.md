@@ -71,3 +71,13 @@ The injected full disk also rejects overwrites, which ext4 and XFS do not, so th
 A drained second unit made them pass, but that hid the wait, and was reverted.
 
 With the [wait for the writers](../../docs/units.md#waiting-for-the-writers) on too, 39 of 100 seeds with restores needed an operator. In 15 no host had restarted: a restore drops the clients that a rebooted replica waits for.
+
+## What the default needed
+
+| Problem | Options | Choice |
+|---|---|---|
+| A discard waited while every member rejected overwrites | Fail it, which a guest cannot use to replace a rejected write; give the tests a second unit, which hides it; reply before the archive | None of those. It zeroes its blocks and keeps its extents, so there is nothing to archive. A label write before every discard cost a flush, and two tests took it for the discard's own, so it now follows only a fresh status with a full disk |
+| A commit of a first write waited there too, and the reads behind it | Ask before each commit, which costs a round trip and leaves a race; fail the reply afterwards | The second. The client keeps its writes as for a rejection by the unit. It gets no layout of that file, since it would take overwrites of the unarchived extent for saved |
+| A restore undid an `image delete` | Keep the exemption, since a deletion is the remedy for a full archive; wait | Wait. The remedy needs the deletion's effect, not its reply. A repetition that finds no image waits too, or it would confirm the deletion |
+| A unit that was added beside silent members had the only current archive | A flag for `unit add`; no archive on it until a restore would find it | The second, which needs no operator if `config.toml` lists the unit. Otherwise changes wait until a member returns or is removed |
+| The tests of the reuse log need a cluster without the archive | A setting; a binary of 0.3.0; a protection of the `mutation` build | The last, so that no released binary can turn the archive off |

@@ -11,7 +11,7 @@ import (
 
 // The silent member's archive lacks the later image.
 func TestLabelThatAZeroingRepairsStillNamesTheArchive(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.waitForMembers(2)
 	o.RunCLI("unit", "drain", "unit1") // It only keeps an archive.
 	o.importImage("deleted", "unit0", generateData(2, mebibyte))

@@ -14,24 +14,19 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
-// withoutArchive keeps a cluster on the reuse log, as it is until an upgrade has completed its first archive.
-var withoutArchive = []string{units.ArchiveVariable + "=0"}
-
-func newArchiveOperator(t *testing.T, options testcluster.Options) operator {
-	options.Environment = []string{units.ArchiveVariable + "=1"}
-	return newOperator(t, options)
-}
+var withoutArchive = []string{testcluster.WithoutArchive}
 
 func (o operator) newArchiveRestoreCommand(flags ...string) []string {
 	return append([]string{"server", "restore", "--config", o.Servers[0].ConfigPath}, flags...)
@@ -79,7 +74,7 @@ func (o operator) findUnitNode(name string) *localcluster.Node {
 }
 
 func TestArchiveRestoresEveryChangeWithoutABackup(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2}), generateData(1, 16*mebibyte)
+	o, data := newOperator(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2}), generateData(1, 16*mebibyte)
 	o.importImage("moved", "unit0", data)
 	o.importImage("deleted", "unit0", generateData(2, mebibyte))
 	o.restoreFromArchive()
@@ -150,7 +145,7 @@ func (o operator) requireFirstWrites(writers []*firstWriter) {
 
 // The writes fill an area several times, so the test also covers new snapshots.
 func TestArchiveHasEverySavedFirstWriteAcrossFailovers(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2})
+	o := newOperator(t, testcluster.Options{UnitCount: 2, UnitReplicaCount: 2})
 	o.RequireHealthy()
 	writers := o.startFirstWriters(3)
 	o.waitForFirstWrites(writers, 200)
@@ -167,7 +162,7 @@ func TestArchiveHasEverySavedFirstWriteAcrossFailovers(t *testing.T) {
 }
 
 func TestSyncOfAFirstWriteWaitsForAnArchive(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 4})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 4})
 	members := o.waitForMembers(3)
 	dataUnit := o.Units[slices.IndexFunc(o.Units, func(node *localcluster.Node) bool { return !slices.Contains(members, node.Name) })]
 	data := generateData(1, base.BlockSize)
@@ -185,7 +180,7 @@ func TestSyncOfAFirstWriteWaitsForAnArchive(t *testing.T) {
 }
 
 func TestOutdatedArchiveOfAReplacedMemberNeedsAFlag(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 5})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 5})
 	silent := o.findUnitNode(o.waitForMembers(3)[0])
 	for _, node := range o.Units {
 		o.importImage(node.Name, node.Name, generateData(1, mebibyte))
@@ -218,7 +213,7 @@ func TestOutdatedArchiveOfAReplacedMemberNeedsAFlag(t *testing.T) {
 }
 
 func TestArchiveLeavesADrainedUnit(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 4})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 4})
 	drained := o.waitForMembers(3)[0]
 	o.importImage("vm1", drained, generateData(1, mebibyte))
 	o.RunCLI("unit", "drain", drained)
@@ -231,7 +226,7 @@ func TestArchiveLeavesADrainedUnit(t *testing.T) {
 
 func TestArchiveGrowsWithTheMetadata(t *testing.T) {
 	const imageCount = 2000 // Their names exceed the first area.
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
 	var group sync.WaitGroup
 	for worker := range 16 {
 		group.Go(func() {
@@ -252,7 +247,7 @@ func TestArchiveGrowsWithTheMetadata(t *testing.T) {
 }
 
 func TestOldDiskShowsNoDataOfAnExtentsPreviousOwner(t *testing.T) {
-	o, kept := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, kept := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.importImage("kept", "unit0", kept)
 	o.importImage("deleted", "unit0", generateData(2, 200*mebibyte))
 	revert := o.copyDisk(o.Units[0])
@@ -269,7 +264,7 @@ func TestOldDiskShowsNoDataOfAnExtentsPreviousOwner(t *testing.T) {
 }
 
 func TestArchiveOnAThirdPartyUnitIsFoundByItsURL(t *testing.T) {
-	o, url, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), startThirdPartyUnit(t), generateData(1, mebibyte)
+	o, url, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), startThirdPartyUnit(t), generateData(1, mebibyte)
 	o.RunCLI("unit", "add", "san0", "--url", url)
 	o.RunCLI("unit", "drain", "unit0")
 	o.RunCLI("unit", "remove", "unit0")
@@ -286,7 +281,7 @@ func TestArchiveOnAThirdPartyUnitIsFoundByItsURL(t *testing.T) {
 func TestLeaderOnAnOldDiskLeavesTheArchiveAlone(t *testing.T) {
 	for name, knowsArchive := range map[string]bool{"AfterTheFirstArchive": true, "BeforeTheFirstZeroing": false} {
 		t.Run(name, func(t *testing.T) {
-			o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: -1}), generateData(1, mebibyte)
+			o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: -1}), generateData(1, mebibyte)
 			startUnitReplica(t, o.Cluster, "unit0", "unit0")
 			faults := control.FaultClient{MetricsURL: o.FindNode("unit0").MetricsURL}
 			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: !knowsArchive}))
@@ -312,7 +307,7 @@ func TestLeaderOnAnOldDiskLeavesTheArchiveAlone(t *testing.T) {
 }
 
 func TestDamagedArchiveIsReplacedByAnotherOrNamed(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.waitForMembers(2)
 	o.importImage("vm1", "unit0", data)
 	o.deleteImageAfterImport("scratch") // Its zeroing waits for both archives.
@@ -337,7 +332,7 @@ func (o operator) deleteImageAfterImport(name string) {
 }
 
 func TestBackupIsRolledForwardUnlessLaterChangesAreDiscarded(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.importImage("given-up", "unit1", data)
 	o.importImage("deleted", "unit0", generateData(2, mebibyte))
 	o.takeBackup()
@@ -358,7 +353,7 @@ func TestBackupIsRolledForwardUnlessLaterChangesAreDiscarded(t *testing.T) {
 }
 
 func TestRestoreBesideARunningLeaderKeepsItsLastWrite(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
 	writers := o.startFirstWriters(2)
 	o.waitForFirstWrites(writers, 20)
 	restoredDirectory, configPath := o.writeUnreachableServerConfig()
@@ -383,7 +378,7 @@ func (o operator) writeUnreachableServerConfig() (dataDirectory, configPath stri
 }
 
 func TestHostRemovalFailsUntilAUnitHasArchivedIt(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
 	o.importImage("vm1", "unit0", generateData(1, mebibyte))
 	o.Units[0].Kill()
 	requireFailure(t, o.CLI, "a restore would undo it", "host", "remove", "host1", "--allow-unknown")
@@ -397,7 +392,7 @@ func TestHostRemovalFailsUntilAUnitHasArchivedIt(t *testing.T) {
 }
 
 func TestOldThirdPartyDiskIsUsedOnlyByFlag(t *testing.T) {
-	o, target, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), unittest.StartStandalone(t), generateData(1, mebibyte)
+	o, target, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), unittest.StartStandalone(t), generateData(1, mebibyte)
 	newestDirectory := target.Settings.DataDirectory
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
 	o.importImage("kept", "san0", data)
@@ -420,7 +415,7 @@ func TestOldThirdPartyDiskIsUsedOnlyByFlag(t *testing.T) {
 
 // Only a zeroing gives the archive more space, and a zeroing waits for the archive.
 func TestArchiveThatHasOutgrownAFullPoolRecoversAfterADeletion(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
 	o.waitForMembers(1)
 	size := testcluster.CallAdmin(o.Cluster, admin.GetStatus, admin.Empty{}).CapacityBytes
 	o.RunCLI("image", "create", "filler", "--size", fmt.Sprint(size))
@@ -452,7 +447,7 @@ func TestArchiveThatHasOutgrownAFullPoolRecoversAfterADeletion(t *testing.T) {
 }
 
 func TestRestoreKeepsADiscardAfterAnAbandonedRelocation(t *testing.T) {
-	o, data := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, 8*mebibyte)
 	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	o.waitForZeroing()
@@ -478,7 +473,7 @@ func TestRestoreKeepsADiscardAfterAnAbandonedRelocation(t *testing.T) {
 }
 
 func TestDiscardDoesNotWaitForItsUnit(t *testing.T) {
-	o := newArchiveOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2})
 	o.importImage("vm1", "unit0", generateData(1, 48*mebibyte))
 	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
 	require.NoError(t, saveData(ctx, file, generateData(2, base.BlockSize), 0))
@@ -488,4 +483,79 @@ func TestDiscardDoesNotWaitForItsUnit(t *testing.T) {
 	o.rebootNodes(o.Units[0])
 	o.restoreFromArchive()
 	requireImageContents(t, o.CLI, "vm1", make([]byte, 48*mebibyte))
+}
+
+// If the new unit had the only current archive, a restore that knows only the silent one would lose the later changes without a flag.
+func TestUnitThatNoArchiveNamesStoresNone(t *testing.T) {
+	o, url, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), startThirdPartyUnit(t), generateData(1, mebibyte)
+	o.importImage("old", "unit0", data)
+	o.Units[0].Kill()
+	o.RunCLI("unit", "add", "san0", "--url", url)
+	_, err := o.TryCLI("image", "create", "refused", "--size", "1MiB")
+	requireText(t, fmt.Sprint(err), "no unit has archived it")
+	o.waitForStatusText(`units ["san0"] store no archive`)
+
+	o.startNodes(o.Units[0])
+	o.RequireHealthy()
+	o.importImage("vm1", "san0", data)
+	o.restoreFromArchive()
+	o.requireImages("old", "refused", "vm1")
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestDeletionFailsUntilAUnitHasArchivedIt(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o.importImage("vm1", "unit0", generateData(1, mebibyte))
+	o.Units[0].Kill()
+	for range 2 { // The repetition must not report that the image is gone.
+		_, err := o.TryCLI("image", "delete", "vm1")
+		requireText(t, fmt.Sprint(err), "no unit has archived it")
+	}
+	o.startNodes(o.Units[0])
+	_, err := o.TryCLI("image", "delete", "vm1")
+	requireText(t, fmt.Sprint(err), "does not exist")
+	o.restoreFromArchive()
+	o.requireImages()
+}
+
+func TestRestoreKeepsADiscardThatNoArchiveAccepted(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1})
+	o.importImage("vm1", "unit0", generateData(1, 8*mebibyte))
+	ctx, file := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1")
+	faults := control.FaultClient{MetricsURL: o.Units[0].MetricsURL}
+	require.NoError(t, faults.SetFaults(ctx, control.Faults{IsDiskFull: true}))
+	require.NoError(t, errors.Join(file.Discard(ctx, 0, 8*mebibyte), file.Sync(ctx)))
+	o.eraseNodes(o.Servers...)
+	require.NoError(t, faults.SetFaults(ctx, control.Faults{}))
+	o.restoreFromArchive()
+	requireImageContents(t, o.CLI, "vm1", make([]byte, 8*mebibyte))
+}
+
+func TestProcedureRestoresTheMetadataWithoutABackup(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{UnitCount: 1}), generateData(1, mebibyte)
+	o.importImage("vm1", "unit0", data)
+	o.eraseNodes(o.Servers...)
+	o.startNodes(o.Servers...)
+	requireText(t, o.diagnose(), "restore the units' archive")
+	o.runRestore("Restoring the metadata", 1)
+	requireImageContents(t, o.CLI, "vm1", data)
+}
+
+func TestSyncOfAFirstWriteFailsUntilTheArchiveAcceptsIt(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o.CreateImage("vm1", config.MiB)
+	ctx, file, actual := newTimeoutContext(t), attachImage(t, o.Cluster, "alpha", "vm1"), make([]byte, mebibyte)
+	_, writeErr := file.WriteAt(data, 0)
+	_, readErr := file.ReadAt(actual, 0) // The unit has the data now, so only its commit remains.
+	faults := control.FaultClient{MetricsURL: o.Units[0].MetricsURL}
+	require.NoError(t, errors.Join(writeErr, readErr, faults.SetFaults(ctx, control.Faults{IsDiskFull: true})))
+	require.ErrorIs(t, file.Sync(ctx), client.ErrNoSpace)
+	clear(actual)
+	if _, err := file.ReadAt(actual, 0); err != nil || !slices.Equal(actual, data) {
+		t.Fatalf("the read after the failed sync has error %v or other data", err)
+	}
+	require.NoError(t, faults.SetFaults(ctx, control.Faults{}))
+	require.NoError(t, file.Sync(ctx))
+	o.restoreFromArchive()
+	requireImageContents(t, o.CLI, "vm1", data)
 }

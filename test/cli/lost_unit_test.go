@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -34,7 +35,8 @@ func testUnitIsGivenUp(t *testing.T, loseUnit func(*testcluster.Cluster)) {
 	_, err := file.WriteAt(data, 0)
 	require.NoError(t, err)
 
-	cluster.RunCLI("image", "delete", "vm1", "--force")
+	_, err = cluster.TryCLI("image", "delete", "vm1", "--force")
+	requireText(t, fmt.Sprint(err), "the change is logged, but no unit has archived it")
 	cluster.RunCLI("unit", "remove", "unit0")
 	requireText(t, cluster.RunCLI("events"), "revocation vm1")
 	if file.Sync(newTimeoutContext(t)) == nil {

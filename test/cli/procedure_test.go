@@ -68,12 +68,15 @@ func (o operator) diagnose() string   { return o.runBlock("Recovery", 0, o.Serve
 func (o operator) continueFromDisks() { o.runBlock("Continuing from an intact disk", 0, o.Servers[0]) }
 
 // restoreBackup returns the output of the restore.
-func (o operator) restoreBackup() (output string) {
-	const heading = "Restoring a backup"
+func (o operator) restoreBackup() (output string) { return o.runRestore("Restoring a backup", 0) }
+
+// runRestore follows the manual, with the given block as its second step.
+func (o operator) runRestore(commandHeading string, commandIndex int) (output string) {
+	const heading = "Restoring the metadata"
 	for _, node := range o.Servers {
 		o.runBlock(heading, 0, node)
 	}
-	output = o.runBlock(heading, 1, o.Servers[0])
+	output = o.runBlock(commandHeading, commandIndex, o.Servers[0])
 	for _, node := range o.Servers {
 		o.runBlock(heading, 2, node)
 	}

@@ -29,7 +29,7 @@ func (c *Cluster) fillImage(name string, size int, unit string) {
 // Only a zeroing makes space on the disk for a larger area, and a zeroing waits for the archive.
 func TestArchiveThatHasOutgrownAFullDiskRecoversAfterADeletion(t *testing.T) {
 	MarkParallel(t)
-	Run(t, Options{HasArchive: true, ServerCount: 1, ReplicaCounts: []int{1}}, func(c *Cluster) {
+	Run(t, Options{ServerCount: 1, ReplicaCounts: []int{1}}, func(c *Cluster) {
 		guest, err := c.CreateImage().TakeOver(c.Hosts[0])
 		c.RequireSuccess(err)
 		guest.Save(guest.Image.GetSpan(0, 1))

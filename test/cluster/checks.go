@@ -145,11 +145,6 @@ func checkSpaceIsReleased(c *Cluster) error {
 	for _, image := range slices.Clone(c.Images) {
 		image.Delete()
 	}
-	for _, image := range CallUntilSuccess(c, admin.ListImages, admin.Empty{}) {
-		if c.restoreCount > 0 && image.AllocatedBytes > 0 { // A restore undoes a deletion that no unit has archived.
-			CallUntilSuccess(c, admin.DeleteImage, admin.DeleteImageRequest{Name: image.Name, Force: true})
-		}
-	}
 	WaitUntil(context.Background(), func() bool {
 		status := CallUntilSuccess(c, admin.GetStatus, admin.Empty{})
 		return status.AllocatedBytes == 0 && status.UnzeroedBytes == 0

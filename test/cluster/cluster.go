@@ -25,7 +25,6 @@ import (
 	"github.com/fencefs/fencefs/internal/deployment"
 	"github.com/fencefs/fencefs/internal/history"
 	"github.com/fencefs/fencefs/internal/mutation"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/simnet"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -49,8 +48,6 @@ type Options struct {
 	HostCount     int
 	// RecordsPercent is the probability that a unit replica starts with mirror_records.
 	RecordsPercent int
-	// HasArchive starts the metadata archive, whatever the environment says.
-	HasArchive bool
 	// DisabledProtection, if it is set, is removed from the product.
 	DisabledProtection mutation.Protection
 	// Hooks adjust the nodes' configurations.
@@ -104,9 +101,6 @@ func startCluster(directory string, options Options) *Cluster {
 		network:    simnet.NewNetwork(),
 	}
 	c.faultPhase, c.endFaultPhase = context.WithCancel(context.Background())
-	if options.HasArchive {
-		c.RequireSuccess(os.Setenv(units.ArchiveVariable, "1"))
-	}
 	description := c.addNodes(options)
 	c.RequireSuccess(c.deployment.Generate(description, options.Hooks))
 	var adminSettings config.Admin

@@ -84,7 +84,7 @@ func TestRemovedProtections(t *testing.T) {
 				t.Skipf("about one seed in 20 finds it; run with -seeds=%d or more. A scripted test finds it at once", maxSeed)
 			}
 			for seed := uint64(1); seed <= maxSeed; seed++ {
-				options := Options{Seed: seed, ReplicaCounts: []int{test.replicaCount}, DisabledProtection: protection, HasArchive: protection == mutation.WaitForArchive}
+				options := Options{Seed: seed, ReplicaCounts: []int{test.replicaCount}, DisabledProtection: protection}
 				result := Try(t, options, NewRandomScenario(findOperations(t, test.operations)))
 				t.Logf("seed %d: %.200s", seed, result.Failure)
 				if regexp.MustCompile(test.expectedFailure).MatchString(result.Failure) {

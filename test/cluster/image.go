@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
@@ -179,8 +180,9 @@ func (image *Image) Delete() {
 	image.StopGuests()
 	c.LogEvent("delete %v", image)
 	WaitUntil(context.Background(), func() bool {
-		_, _ = CallAdmin(c, admin.DeleteImage, admin.DeleteImageRequest{Name: image.Name, Force: true}) // The list shows the outcome.
-		return !slices.ContainsFunc(CallUntilSuccess(c, admin.ListImages, admin.Empty{}), func(listed admin.Image) bool { return listed.Name == image.Name })
+		_, err := CallAdmin(c, admin.DeleteImage, admin.DeleteImageRequest{Name: image.Name, Force: true})
+		refusal, isRefusal := errors.AsType[*admin.Error](err)
+		return err == nil || isRefusal && refusal.StatusCode == http.StatusNotFound // An earlier attempt has deleted it.
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/deployment"
+	"github.com/fencefs/fencefs/internal/mutation"
 )
 
 // Operations lists everything that a random run may do. A feature adds its own here.
@@ -50,12 +51,12 @@ func DrawOptions(seed uint64) Options {
 	random := newSeedRandom(seed, 1)
 	idleFenceTimeout := Choose(random, config.NewServer().IdleFenceTimeout, config.NewServer().LeaseTime)
 	return Options{
-		Hooks:          deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
-		Seed:           seed,
-		ServerCount:    Choose(random, 3, 3, 3, 3, 5),
-		ReplicaCounts:  Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}, []int{2, 1, 1, 1, 1}),
-		RecordsPercent: Choose(random, 0, 100, 100, 70), // With 70, restarts switch the protocol.
-		HasArchive:     random.IntN(4) > 0,
+		Hooks:              deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
+		Seed:               seed,
+		ServerCount:        Choose(random, 3, 3, 3, 3, 5),
+		ReplicaCounts:      Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}, []int{2, 1, 1, 1, 1}),
+		RecordsPercent:     Choose(random, 0, 100, 100, 70),                   // With 70, restarts switch the protocol.
+		DisabledProtection: Choose(random, mutation.StartArchive, "", "", ""), // As in the middle of an upgrade.
 	}
 }
 

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -11,15 +10,15 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server"
 	"github.com/fencefs/fencefs/internal/server/restore"
-	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // loseAllServers erases every server at one instant, whatever other faults are active, and restores from the archive.
 func loseAllServers(t *Task) {
-	if os.Getenv(units.ArchiveVariable) != "1" || t.isLosingServers {
+	if mutation.IsDisabled(mutation.StartArchive) || t.isLosingServers {
 		return
 	}
 	t.isLosingServers = true

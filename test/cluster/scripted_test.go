@@ -12,9 +12,11 @@ import (
 func runWithAndWithout(t *testing.T, protection mutation.Protection, expectedFailure string, scenario func(*Cluster)) {
 	MarkParallel(t)
 	options := Options{ReplicaCounts: []int{2}}
+	t.Run("archive", func(t *testing.T) { Run(t, options, scenario) })
+	options.DisabledProtection = mutation.StartArchive // A write to the archive keeps a primary whose disk hangs from reaching the state.
 	t.Run("enabled", func(t *testing.T) { Run(t, options, scenario) })
 	t.Run("disabled", func(t *testing.T) {
-		options.DisabledProtection = protection
+		options.DisabledProtection += "," + protection
 		if failure := Try(t, options, scenario).Failure; !strings.Contains(failure, expectedFailure) {
 			t.Errorf("failure is %q, expected %q", failure, expectedFailure)
 		}

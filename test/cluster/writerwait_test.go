@@ -44,7 +44,7 @@ func TestTrustInADiskOutlastsAFailover(t *testing.T) {
 
 func TestRestoreEndsTheWaitForTheWriters(t *testing.T) {
 	MarkParallel(t)
-	Run(t, Options{HasArchive: true, ReplicaCounts: []int{1}}, func(c *Cluster) {
+	Run(t, Options{ReplicaCounts: []int{1}}, func(c *Cluster) {
 		defer c.startSilentWriter()()
 		c.EraseServers()
 		c.Units[0][0].CutPower()

@@ -10,7 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -18,7 +17,7 @@ import (
 func startPair(t *testing.T) (cluster *testcluster.Cluster, primary, secondary *localcluster.Node) {
 	t.Parallel()
 	// A write to the archive would keep a primary whose disk hangs from reaching the states that these tests need.
-	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, Environment: []string{units.ArchiveVariable + "=0"}})
+	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, Environment: []string{testcluster.WithoutArchive}})
 	return cluster, cluster.Units[0], cluster.Units[1]
 }
 

@@ -99,7 +99,14 @@ func readScriptNames(t *testing.T, listPath string) (names []string) {
 // runScript runs testdata/NAME.py. name may end in flags.
 func runScript(t *testing.T, name string) outcome {
 	words := strings.Fields(name)
-	return runIsolated(t, append([]string{filepath.Join(getScriptDirectory(t), words[0]+".py"), testcluster.BuildBinary(t)}, words[1:]...)...)
+	path := filepath.Join(getScriptDirectory(t), words[0]+".py")
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var buildTags []string
+	if strings.Contains(string(source), "keep_reuse_log()") {
+		buildTags = []string{"mutation"}
+	}
+	return runIsolated(t, append([]string{path, testcluster.BuildBinary(t, buildTags...)}, words[1:]...)...)
 }
 
 func getScriptDirectory(t *testing.T) string {

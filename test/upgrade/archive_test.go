@@ -12,7 +12,6 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
@@ -20,7 +19,7 @@ func TestUpgradeStartsTheArchiveAndRollsAnEarlierBackupForward(t *testing.T) {
 	t.Parallel()
 	binary, backupPath := buildRelease(t, "0.3.0"), filepath.Join(t.TempDir(), "backup")
 	c := startCluster(t, binary, t.TempDir())
-	c.CLI = testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+c.AdminConfigPath, units.ArchiveVariable+"=1")
+	c.CLI = testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+c.AdminConfigPath)
 	guests := []*testcluster.Guest{c.startGuest("host0", "earlier", 1)}
 	guests[0].WaitForProgress()
 	c.RunCLI("backup", backupPath)
@@ -70,7 +69,7 @@ func TestUpgradeOfAFullPoolStartsTheArchiveAfterADeletion(t *testing.T) {
 	t.Parallel()
 	const mebibyte = 1 << 20
 	c := startCluster(t, buildRelease(t, "0.3.0"), t.TempDir(), "--unit-size=64MiB")
-	c.CLI = testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+c.AdminConfigPath, units.ArchiveVariable+"=1")
+	c.CLI = testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+c.AdminConfigPath)
 	fillImage := func(name string, size uint64) {
 		c.RunCLI("image", "create", name, fmt.Sprint("--size=", size), "--extent-size=4KiB")
 		execute := c.dialExport("host0", name)

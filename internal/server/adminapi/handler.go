@@ -3,6 +3,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -149,6 +150,8 @@ func addChange[Request any](r router, endpoint admin.Endpoint[Request, admin.Emp
 			if err == nil {
 				err = l.ArchiveChange(ctx, isRemedy(endpoint.Path))
 			}
+		} else if isNotFound(err) && !isRemedy(endpoint.Path) {
+			err = cmp.Or(l.ArchiveNames(ctx), err)
 		}
 		r.Logger.Info("admin request", "path", endpoint.Path, "request", request, "error", err)
 		return admin.Empty{}, err

@@ -97,7 +97,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Cause, finding.Remedy = fmt.Sprintf("replica %s does not answer, and no replica that answers is current", name), fmt.Sprintf("start %s on its own disk", name)
 	case units.WaitForDisk:
 		finding.Cause, finding.Remedy = joinDetail(fmt.Sprintf("replica %s has an old or empty disk", name), unit.Reason), fmt.Sprintf("restart %s on its newest disk", name)
-		finding.Remedy += fmt.Sprintf(" (if that is refused too, take a backup, and restore it with --old-replica %s)", name)
+		finding.Remedy += fmt.Sprintf(" (if that is refused too, restore the metadata with --old-replica %s)", name)
 	case units.WaitForProof:
 		rebooted, _ := unit.FindPeer(wait.Replica)
 		finding.Cause = fmt.Sprintf("replica %s has rebooted, and only %s, which does not answer, can show that its disk is current", rebooted.Name, name)
@@ -134,8 +134,8 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"
-		finding.Remedy = fmt.Sprintf("stop the guests, save this state with 'fencefs backup --server %s FILE', and restore it unless you have a newer backup: see 'fencefs server restore --help'", l.name)
-		finding.Loss = "with a restore, the images and extents that the servers have lost"
+		finding.Remedy = fmt.Sprintf("stop the guests, and restore the units' archive: see 'fencefs server restore --help'. In case they have none, first save this state with 'fencefs backup --server %s FILE'", l.name)
+		finding.Loss = "nothing that was saved. Without an archive, the images and extents that the servers have lost"
 	}
 	return finding, true
 }

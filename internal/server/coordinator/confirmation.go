@@ -4,30 +4,54 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // ConfirmFiles precedes a reply that describes the extents or the holder of files, as View has
 // shown them since start. Without files it is ConfirmRead. See units.Manager.ConfirmUnits and units.ArchiveRequest.
 func (c *Coordinator) ConfirmFiles(ctx context.Context, start metastore.ReadMark, files ...base.FileID) error {
-	if len(files) == 0 {
-		return c.ConfirmRead(start)
-	}
-	request := c.Units.RequestFileArchive(files)
-	if err := c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...)); err != nil {
+	request, err := c.confirmFileUnits(ctx, start, files)
+	if err != nil {
 		return err
 	}
 	return request.Wait(ctx)
 }
 
-// ConfirmWithinMaxWait is ConfirmFiles that fails with ErrDelay after Config.MaxWait.
+// ConfirmUnlessRejected is ConfirmFiles that fails with units.ErrArchiveRejects if the archive has rejected a write after rejectionTime.
+// All else is confirmed then, so a reply may still show data, but none may let its client take a change for saved.
+func (c *Coordinator) ConfirmUnlessRejected(ctx context.Context, start metastore.ReadMark, rejectionTime time.Time, files ...base.FileID) error {
+	request, err := c.confirmFileUnits(ctx, start, files)
+	if err != nil {
+		return err
+	}
+	return request.WaitUnlessRejected(ctx, rejectionTime)
+}
+
+func (c *Coordinator) confirmFileUnits(ctx context.Context, start metastore.ReadMark, files []base.FileID) (units.ArchiveRequest, error) {
+	if len(files) == 0 {
+		return units.ArchiveRequest{}, c.ConfirmRead(start)
+	}
+	request := c.Units.RequestFileArchive(files)
+	return request, c.Units.ConfirmUnits(ctx, start, c.listUnitsOfFiles(files...))
+}
+
+// ConfirmWithinMaxWait is ConfirmFiles that fails with ErrDelay after Config.MaxWait, for a reply that has no extents.
+// Unless it concerns names, it needs no archive that rejects writes, since a restore revokes every holder.
 func (c *Coordinator) ConfirmWithinMaxWait(start metastore.ReadMark, files ...base.FileID) error {
 	ctx, cancel := context.WithTimeoutCause(c.Context(), c.config.MaxWait, ErrDelay)
 	defer cancel()
-	return c.ConfirmFiles(ctx, start, files...)
+	if slices.Contains(files, metadata.RootID) {
+		return c.ConfirmFiles(ctx, start, files...)
+	}
+	if err := c.ConfirmUnlessRejected(ctx, start, time.Time{}, files...); !errors.Is(err, units.ErrArchiveRejects) {
+		return err
+	}
+	return nil
 }
 
 var errNoWitness = errors.New("the change is logged but not confirmed, because a server and the units are down; " +
@@ -50,6 +74,15 @@ func (c *Coordinator) ArchiveChange(ctx context.Context, isRemedy bool) error {
 		request.WaitBriefly(ctx)
 		return nil
 	}
+	return c.waitForArchive(ctx, request)
+}
+
+// ArchiveNames precedes a reply that shows the absence of a name to an operator's change.
+func (c *Coordinator) ArchiveNames(ctx context.Context) error {
+	return c.waitForArchive(ctx, c.Units.RequestFileArchive([]base.FileID{metadata.RootID}))
+}
+
+func (c *Coordinator) waitForArchive(ctx context.Context, request units.ArchiveRequest) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoArchive)
 	defer cancel()
 	return request.Wait(ctx)

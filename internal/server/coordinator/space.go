@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // maxAllocationSize is the most of an ALLOCATE that one command covers. It is
@@ -54,9 +56,15 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 	return c.runAccess(ctx, a)
 }
 
-// DeallocateRange makes fileRange read as zeros and frees its whole blocks (RFC 7862 §15.4).
+// DeallocateRange makes fileRange read as zeros and frees its whole blocks (RFC 7862 §15.4). While no archive
+// can record a free, it zeroes them instead, which no restore undoes and which releases space inside their unit.
 func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, id base.FileID, fileRange base.FileRange) error {
 	a := c.newAccess(requester, accessModify, "deallocation", id, fileRange)
+	err := checkFreesAccepted(ctx, c, a, fileRange, metadata.Deallocate{})
+	keepsExtents := errors.Is(err, units.ErrArchiveRejects)
+	if err != nil && !keepsExtents {
+		return err
+	}
 	a.attempt = func() error {
 		if layout, _ := c.findLayout(a.Client, id); a.NeedsWriteLayout && len(layout.Write) == 0 {
 			return fmt.Errorf("%w: the sender no longer has a write layout of file %d", ErrDelay, id)
@@ -65,6 +73,9 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 		ranges, err := c.listDeallocatedRanges(a, command)
 		for index := 0; err == nil && index < len(ranges); index++ {
 			c.View(func(state *metadata.State) { command.Range = state.FindFreeableRange(id, ranges[index]) })
+			if keepsExtents {
+				command.Range.End = command.Range.Start
+			}
 			if index < len(ranges)-1 {
 				_, err = proposeFree(c, a, ranges[index], command.Range, metadata.DeallocateStep(command))
 				a.remaining = a.remaining.Subtract(ranges[index])
@@ -74,10 +85,7 @@ func (c *Coordinator) DeallocateRange(ctx context.Context, requester Requester, 
 		}
 		return err
 	}
-	if err := checkFreesAccepted(ctx, c, a, fileRange, metadata.Deallocate{}); err != nil {
-		return err
-	}
-	if err := c.runAccess(ctx, a); err != nil {
+	if err = c.runAccess(ctx, a); err != nil {
 		return err
 	}
 	return c.WaitForFrees(ctx, id, fileRange)
@@ -95,8 +103,11 @@ func checkFreesAccepted[R any](ctx context.Context, c *Coordinator, a *access, f
 // WaitForFrees precedes the reply to a discard or a change of size, and needs no range lock. It covers every
 // pending free in fileRange, because an earlier request or leader may have freed the blocks that the reply concerns.
 func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID, fileRange base.FileRange) error {
-	err := c.Units.WaitForFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) })
+	err := c.Units.WaitForPendingFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) })
 	if err == nil {
+		err = c.Units.RequestFileArchive([]base.FileID{id}).WaitUnlessRejected(ctx, time.Time{})
+	}
+	if err == nil || errors.Is(err, units.ErrArchiveRejects) { // The confirmation of the reply then fails or waits.
 		return nil
 	}
 	return errors.Join(ErrTermEnded, err) // The request has taken effect, so no status may ask for a repetition.

@@ -61,6 +61,9 @@ type compound struct {
 	current, saved fileContext
 	// describedFiles lists the files whose extents or layouts the reply describes (safety rule 15).
 	describedFiles []base.FileID
+	// refusableResult is the first that a rejection by the archive replaces. With needsArchive, the reply waits instead.
+	refusableResult *resultPosition
+	needsArchive    bool
 	// needsWriteLayout is set by a native client's empty TEST_STATEID: see package companion.
 	needsWriteLayout bool
 	// replayKey is set by a native client's TEST_STATEID of a key: see package companion.
@@ -83,7 +86,7 @@ func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
 	mark := t.coordinator.BeginRead()
 	reply, err := c.run()
 	if err == nil {
-		err = t.coordinator.ConfirmFiles(c.getLifetime(), mark, c.describedFiles...)
+		reply, err = c.confirmReply(mark, reply)
 		if err != nil {
 			reply, err = nil, errors.Join(coordinator.ErrTermEnded, err)
 		}
@@ -151,7 +154,7 @@ func (c *compound) runNextOperation() (nfsv4.Nfsstat4, error) {
 		err = c.dispatch(opcode)
 	}
 	if err == nil && c.slot != nil {
-		c.recordDescribedFile(opcode)
+		c.recordDescribedFile(resultPosition{opcode, statusOffset, c.resultCount})
 		err = c.checkReplySize(0)
 	}
 	if err != nil && (errors.Is(err, coordinator.ErrTermEnded) || c.coordinator.Context().Err() != nil) {

@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
@@ -37,9 +39,15 @@ type archiveStatus struct {
 	// waitTime is since when the writer has had work and no progress, or nil.
 	waitTime atomic.Pointer[time.Time]
 	// failure is that of the writer's latest attempt, or nil.
-	failure atomic.Pointer[error]
+	failure atomic.Pointer[archiveFailure]
 	// missingBytes is the zeroed space that the writer last lacked for an area.
 	missingBytes atomic.Uint64
+	probeCalls   singleflight.Group
+}
+
+type archiveFailure struct {
+	err  error
+	time time.Time
 }
 
 func (s *archiveStatus) getWaitDuration() time.Duration {
@@ -54,11 +62,11 @@ func (s *archiveStatus) isStalled() bool { return s.getWaitDuration() > archiveS
 // lacksSpace reports whether the writer waits for space in the unit, or on the disk under it.
 func (s *archiveStatus) lacksSpace() bool {
 	failure := s.failure.Load()
-	return s.missingBytes.Load() > 0 || failure != nil && errors.Is(*failure, metadata.ErrNoSpace)
+	return s.missingBytes.Load() > 0 || failure != nil && errors.Is(failure.err, metadata.ErrNoSpace)
 }
 
 func (s *archiveStatus) recordFailure(err error) {
-	s.failure.Store(&err)
+	s.failure.Store(&archiveFailure{err, time.Now()})
 	s.waitTime.CompareAndSwap(nil, new(time.Now()))
 }
 
@@ -79,16 +87,41 @@ func (m *Manager) superviseArchive(ctx context.Context) {
 				m.RequestWholeArchive()
 			}
 			idleRequests.Do(func() { m.RequestWholeArchive() })
+			err = m.confirmAdditions()
 			candidates := m.listArchiveCandidates()
 			selectedIDs := selectArchiveUnits(candidates)
 			for _, candidate := range candidates {
 				m.setArchiveSelection(candidate, slices.Contains(selectedIDs, candidate.ID))
 			}
-			err = m.dropStalledMembers(candidates)
+			err = errors.Join(err, m.dropStalledMembers(candidates))
 		}
 		if err != nil && ctx.Err() == nil {
 			m.config.Logger.Warn("cannot change the archive's members", "error", err)
 		}
+	})
+}
+
+// confirmAdditions lets each new unit store the archive once a restore would find it. Otherwise that could
+// replay an earlier archive, and not know of a later one (safety rule 16).
+func (m *Manager) confirmAdditions() (err error) {
+	units := m.listUnits()
+	hasHolder := slices.ContainsFunc(units, func(unit metadata.Unit) bool { return unit.Archive.HasAreas() })
+	for _, unit := range units {
+		switch index := unit.Archive.AdditionIndex; {
+		case index == 0:
+		case !hasHolder || m.archive.archived.getIndex() >= index || m.config.listsUnit(unit):
+			_, confirmErr := metastore.Propose(m.leader, metadata.ConfirmUnitAddition{Unit: unit.ID})
+			err = errors.Join(err, confirmErr)
+		default:
+			m.archive.requested.raiseIndex(index)
+		}
+	}
+	return err
+}
+
+func (c Config) listsUnit(unit metadata.Unit) bool {
+	return slices.ContainsFunc(c.ConfiguredUnits, func(configured config.LogicalUnit) bool {
+		return slices.ContainsFunc(configured.Replicas, func(replica config.UnitReplica) bool { return slices.Contains(unit.Replicas, NewReplica(replica)) })
 	})
 }
 
@@ -126,7 +159,9 @@ func (m *Manager) listArchiveCandidates() (candidates []archiveCandidate) {
 
 // selectArchiveUnits returns the units that should have areas: the best ones, and until those are all members, the present holders.
 func selectArchiveUnits(candidates []archiveCandidate) (ids []base.UnitID) {
-	remaining := slices.DeleteFunc(slices.Clone(candidates), func(c archiveCandidate) bool { return !c.isReachable && !c.Archive.HasAreas() })
+	remaining := slices.DeleteFunc(slices.Clone(candidates), func(c archiveCandidate) bool {
+		return !c.isReachable && !c.Archive.HasAreas() || c.Archive.AdditionIndex != 0
+	})
 	holders := slices.DeleteFunc(slices.Clone(candidates), func(c archiveCandidate) bool { return !c.Archive.HasAreas() })
 	var usedMachines []string
 	holderCount, memberCount := len(holders), 0

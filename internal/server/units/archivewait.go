@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,14 +12,8 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/mutation"
-	"github.com/fencefs/fencefs/internal/server/archive"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
-
-// ArchiveVariable names the environment variable with which a leader starts the archive, if it is "1". With the archive, a
-// restore loses nothing. It is off until it has passed its fault tests, and stays on in a cluster that has started it.
-// See journal/decisions/metadata-archive.md.
-const ArchiveVariable = "FENCEFS_METADATA_ARCHIVE"
 
 // startArchive starts the archive if the cluster's version has it.
 func (m *Manager) startArchive() (err error) {
@@ -28,7 +21,7 @@ func (m *Manager) startArchive() (err error) {
 	m.leader.View(func(state *metadata.State) {
 		isDue = state.GetArchive().Phase == metadata.ArchiveOff && state.CheckEnabled(metadata.StartArchive{}) == nil
 	})
-	if isDue && os.Getenv(ArchiveVariable) == "1" && !m.config.KeepsReuseLog {
+	if isDue && !m.config.KeepsReuseLog {
 		_, err = metastore.Propose(m.leader, metadata.StartArchive{})
 	}
 	return err
@@ -110,10 +103,17 @@ func (m *Manager) requestIndex(archive metadata.Archive, index uint64) ArchiveRe
 
 // Wait returns once one archive has the position, or the cluster has no unit (safety rule 16).
 func (r ArchiveRequest) Wait(ctx context.Context) error {
+	return r.waitUnless(ctx, func() bool { return false })
+}
+
+func (r ArchiveRequest) waitUnless(ctx context.Context, isRejected func() bool) error {
 	for m := r.manager; m != nil && !mutation.IsDisabled(mutation.WaitForArchive); {
 		archivedIndex, changed := m.archive.archived.watchIndex()
 		if archivedIndex >= r.index && !m.archive.isAhead.Load() || len(m.listUnits()) == 0 {
 			break
+		}
+		if !m.archive.isAhead.Load() && isRejected() {
+			return ErrArchiveRejects
 		}
 		if err := m.waitForChange(ctx, changed); err != nil {
 			return err
@@ -176,16 +176,20 @@ func (m *Manager) waitForEveryMember(ctx context.Context) (base.ArchivePosition,
 
 // ListArchiveWarnings says what a restore would lose, or what waits for the archive.
 func (m *Manager) ListArchiveWarnings() (warnings []string) {
+	var unlistedNames []string
 	phase, hasMember, hasStall := m.leader.GetArchive().Phase, false, false
 	for _, unit := range m.listUnits() {
 		l, found := m.links.find(unit.ID)
 		if !found {
 			continue
 		}
+		if unit.Archive.AdditionIndex != 0 && m.archive.archived.getIndex() < unit.Archive.AdditionIndex {
+			unlistedNames = append(unlistedNames, unit.Name)
+		}
 		isStalled := l.archiveStatus.isStalled()
 		hasMember, hasStall = hasMember || unit.Archive.IsMember && !isStalled, hasStall || isStalled
-		if err := l.archiveStatus.failure.Load(); err != nil && isStalled && m.IsReachable(unit.ID) {
-			warnings = append(warnings, fmt.Sprintf("unit %s cannot store the metadata archive: %v", unit.Name, *err))
+		if failure := l.archiveStatus.failure.Load(); failure != nil && isStalled && m.IsReachable(unit.ID) {
+			warnings = append(warnings, fmt.Sprintf("unit %s cannot store the metadata archive: %v", unit.Name, failure.err))
 		}
 	}
 	switch {
@@ -194,32 +198,10 @@ func (m *Manager) ListArchiveWarnings() (warnings []string) {
 		warnings = append(warnings, "no unit has the metadata archive yet, so a restore needs a backup")
 	case phase == metadata.ArchiveActive:
 		warnings = append(warnings, "first writes, discards and changes of names wait until a unit can store the metadata archive")
+		if len(unlistedNames) > 0 {
+			warnings = append(warnings, fmt.Sprintf("units %q store no archive, because a restore would not find them: no archive has their addition; "+
+				"start or remove the units that have one, or list these in the config.toml of every server and restart it", unlistedNames))
+		}
 	}
 	return warnings
-}
-
-// checkArchiveAccepts fails if every unit with areas rejects writes, as a full thin target can, since a discard would wait for as
-// long as that lasts. The areas of the cluster's own units are preallocated, and a unit that does not answer passes.
-func (m *Manager) checkArchiveAccepts(ctx context.Context) (err error) {
-	holders := slices.DeleteFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.Archive.HasAreas() })
-	if slices.ContainsFunc(holders, func(unit metadata.Unit) bool { return !unit.ThirdParty }) {
-		return nil
-	}
-	for _, unit := range holders {
-		l, found := m.links.find(unit.ID)
-		if !found {
-			return nil
-		}
-		select {
-		case result := <-l.frees.probeCalls.DoChan("", func() (any, error) {
-			return nil, l.updateLabelUnsettled(m.leader.Context(), unit, func(*archive.Label) {})
-		}):
-			if err = explainFreeRejection(unit, result.Err); err == nil {
-				return nil
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	return err
 }

@@ -19,13 +19,21 @@ import (
 // WaitForFrees returns once no restore can undo the selected discards and truncations; see metadata.PendingFree.
 // It waits for a unit that is down. Only a cluster that has had a backup also waits for one that has begun to reject every write since CheckFreesAccepted.
 func (m *Manager) WaitForFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
+	if err := m.WaitForPendingFrees(ctx, isSelected); err != nil {
+		return err
+	}
+	return m.RequestArchive().Wait(ctx)
+}
+
+// WaitForPendingFrees is the part of WaitForFrees that the reuse logs need.
+func (m *Manager) WaitForPendingFrees(ctx context.Context, isSelected func(metadata.PendingFree) bool) error {
 	state := m.leader.Clone()
 	for id, last := range state.FindLastFrees(isSelected) {
 		if err := m.waitForUnitFrees(ctx, id, last, state.HasHadBackup()); err != nil {
 			return err
 		}
 	}
-	return m.RequestArchive().Wait(ctx)
+	return nil
 }
 
 // waitForUnitFrees waits until unit id has no pending free up to last, or without awaitsAcceptance until it rejects them.

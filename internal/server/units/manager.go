@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/server/jobs"
@@ -48,6 +49,8 @@ type Config struct {
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
 	WitnessTime time.Duration
 	Logger      *slog.Logger
+	// ConfiguredUnits are those of the server's configuration, in which a restore looks for archives.
+	ConfiguredUnits []config.LogicalUnit
 	// KeepsReuseLog keeps the archive from starting, for the tests of a cluster that has not been upgraded.
 	KeepsReuseLog bool
 	// SwapSeconds receives the time that each swap takes, with its retries.
