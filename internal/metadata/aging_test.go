@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 )
 
 const (
@@ -88,9 +89,11 @@ func TestTrimsDoNotFragmentAFullPool(t *testing.T) {
 	}
 	// Free runs that no whole extent fits must not outnumber the cuts, or they would grow with age.
 	remainderCount := 0
-	for row := range p.zeroed.runs.All() {
-		if row.Key%DefaultExtentSize != 0 {
-			remainderCount++
+	for _, unit := range p.ListUnits() {
+		for run := range p.free.Zeroed.Scan(unit.ID, space.WholeUnit()) {
+			if run.Start%DefaultExtentSize != 0 {
+				remainderCount++
+			}
 		}
 	}
 	if maxCount := len(p.images) * MaxUnalignedExtentsPerImage; remainderCount > maxCount {
@@ -106,7 +109,7 @@ func BenchmarkAging(b *testing.B) {
 		for _, dayCount := range []int{30, 60, 275} {
 			p.runDays(dayCount)
 			b.Logf("%d allocations, %d in several extents; %d extents per image; %d free runs",
-				p.allocationCount, p.splitCount, p.getExtentsPerImage(), p.zeroed.runs.Len())
+				p.allocationCount, p.splitCount, p.getExtentsPerImage(), p.free.Zeroed.CountRuns())
 		}
 		b.ReportMetric(float64(p.getExtentsPerImage()), "extents/image")
 	}

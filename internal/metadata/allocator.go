@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 	"github.com/fencefs/fencefs/internal/mutation"
 )
 
@@ -23,7 +24,7 @@ import (
 
 const (
 	// DefaultExtentSize is the allocation granularity of images and large files.
-	DefaultExtentSize = 4 << 20
+	DefaultExtentSize = space.DefaultExtentSize
 	// MaxExtentSize bounds Placement.ExtentSize.
 	MaxExtentSize = 1 << 30
 	// minExtentSize is the allocation granularity of the smallest ordinary files.
@@ -137,8 +138,7 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, polic
 		if err != nil {
 			return nil, err
 		}
-		storage := s.findStorage(file.ID, r.Start, unit, length)
-		s.zeroed.remove(unit, storage)
+		storage := s.free.Allocate(s.newSpaceRequest(file.ID, r.Start, unit, length))
 		s.chargeStorage(file.ID, unit, storage.Length())
 		extent := base.Extent{Range: base.NewRange(r.Start, storage.Length()), Storage: storage.Start, Unit: unit}
 		extents, r.Start = append(extents, extent), extent.Range.End
@@ -146,26 +146,16 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, polic
 	return extents, nil
 }
 
-// findStorage returns at most length zeroed bytes of unit for the given offset
-// of a file. It continues the preceding extent if it can, so that the two merge.
-//
-// Whole extents are aligned on the unit. Otherwise each cut would shift the extents that
-// are allocated behind it, and in time all free space would be remainders between them.
-func (s *State) findStorage(id base.FileID, offset base.FileOffset, unit base.UnitID, length uint64) base.DeviceRange {
-	bounds := s.getAllocationBounds(unit)
-	mustAlign := offset%DefaultExtentSize == 0 && length >= DefaultExtentSize && s.GetClusterVersion() >= base.ClusterVersion2
-	previous, found := s.committed.find(id, offset-1)
-	if found && previous.Unit == unit && (!mustAlign || previous.StorageRange().End%DefaultExtentSize == 0) {
-		following := base.NewRange(previous.StorageRange().End, length)
-		if run, found := s.zeroed.findRun(unit, following.Start); found && run.Intersect(bounds).Covers(following) {
-			return following
-		}
+// newSpaceRequest asks for at most length bytes of unit for the given offset of a file.
+func (s *State) newSpaceRequest(id base.FileID, offset base.FileOffset, unit base.UnitID, length uint64) space.Request {
+	request := space.Request{
+		Unit: unit, Length: length, Bounds: s.getAllocationBounds(unit), Seed: uint64(id) + uint64(offset),
+		MustAlign: offset%DefaultExtentSize == 0 && length >= DefaultExtentSize && s.GetClusterVersion() >= base.ClusterVersion2,
 	}
-	run := s.zeroed.findFit(unit, length, bounds)
-	if mustAlign {
-		run = s.zeroed.alignRun(unit, run, bounds, uint64(id)+uint64(offset))
+	if previous, found := s.committed.find(id, offset-1); found && previous.Unit == unit {
+		request.Continuation = previous.StorageRange().End
 	}
-	return base.NewRange(run.Start, min(length, run.Length()))
+	return request
 }
 
 func (s *State) chargeStorage(id base.FileID, unit base.UnitID, byteCount uint64) {
@@ -192,16 +182,16 @@ func (s *State) releaseStorage(id base.FileID, extents []base.Extent) {
 
 func (s *State) addDirtySpace(unit base.UnitID, r base.DeviceRange) {
 	if mutation.IsDisabled(mutation.ZeroBeforeReuse) {
-		s.zeroed.add(unit, r)
+		s.free.Zeroed.Add(unit, r)
 		return
 	}
-	s.dirty.add(unit, r)
+	s.free.Dirty.Add(unit, r)
 }
 
 // ListDirtyRanges returns the lowest ranges of unit that await zeroing: at most
 // maxRanges of them, and at most maxBytes (a multiple of base.BlockSize) in total.
 func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64) (ranges []base.DeviceRange) {
-	for run := range s.dirty.scan(unit, base.DeviceRange{End: MaxUnitSize}) {
+	for run := range s.free.Dirty.Scan(unit, space.WholeUnit()) {
 		if len(ranges) == maxRanges || maxBytes == 0 {
 			break
 		}
@@ -213,7 +203,7 @@ func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64
 
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
 func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
-	return s.zeroed.findFit(unit, length, wholeUnit).Length() >= length
+	return s.free.Zeroed.FindFit(unit, length, space.WholeUnit()).Length() >= length
 }
 
 // Space divides the capacity of one or more units, in bytes.
@@ -227,20 +217,20 @@ func (s Space) Free() uint64 { return s.Zeroed + s.Dirty }
 // GetUnitSpace returns the space of one unit, without its archive areas.
 func (s *State) GetUnitSpace(id base.UnitID) Space {
 	unit, _ := s.units.Get(id)
-	space := Space{Total: unit.Size - unit.Archive.getSize(), Zeroed: s.zeroed.getTotal(id), Dirty: s.dirty.getTotal(id)}
-	space.Allocated = space.Total - space.Free()
-	return space
+	unitSpace := Space{Total: unit.Size - unit.Archive.getSize(), Zeroed: s.free.Zeroed.GetTotal(id), Dirty: s.free.Dirty.GetTotal(id)}
+	unitSpace.Allocated = unitSpace.Total - unitSpace.Free()
+	return unitSpace
 }
 
 // GetPoolSpace returns the space of all units. It leaves out the free space of
 // draining and quarantined units, which cannot be allocated.
 func (s *State) GetPoolSpace() (pool Space) {
 	for id, unit := range s.units.All() {
-		space := s.GetUnitSpace(id)
-		pool.Allocated += space.Allocated
+		unitSpace := s.GetUnitSpace(id)
+		pool.Allocated += unitSpace.Allocated
 		if unit.acceptsAllocations() {
-			pool.Zeroed += space.Zeroed
-			pool.Dirty += space.Dirty
+			pool.Zeroed += unitSpace.Zeroed
+			pool.Dirty += unitSpace.Dirty
 		}
 	}
 	pool.Total = pool.Allocated + pool.Free()
@@ -251,5 +241,5 @@ func (s *State) getAllocatableBytes() uint64 { return s.GetPoolSpace().Free() }
 
 // hasFreeBytes avoids summing the pool in the usual case, where the home unit of file suffices.
 func (s *State) hasFreeBytes(file File, byteCount uint64) bool {
-	return byteCount <= s.zeroed.getTotal(file.HomeUnit) || byteCount <= s.getAllocatableBytes()
+	return byteCount <= s.free.Zeroed.GetTotal(file.HomeUnit) || byteCount <= s.getAllocatableBytes()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 )
 
 // The archive is a copy of the metadata on a few units (safety rule 16). The state
@@ -214,7 +215,7 @@ func (c ReserveArchiveArea) apply(s *State) (Unit, error) {
 			if blocks.IsEmpty() || len(area) == maxArchiveAreaRangeCount {
 				return fmt.Errorf("%w: unit %q lacks %d zeroed bytes in at most %d ranges for the archive", ErrNoSpace, unit.Name, c.Size, maxArchiveAreaRangeCount)
 			}
-			s.zeroed.remove(unit.ID, blocks)
+			s.free.Zeroed.Remove(unit.ID, blocks)
 			area, remaining = append(area, blocks), remaining-blocks.Length()
 		}
 		s.freeArchiveArea(unit, c.AreaIndex)
@@ -226,19 +227,19 @@ func (c ReserveArchiveArea) apply(s *State) (Unit, error) {
 // findArchiveBlocks prefers the probe zones of unit, which files use last.
 func (s *State) findArchiveBlocks(unit Unit, length uint64) base.DeviceRange {
 	unprobed := s.getUnprobedRange(unit.ID)
-	if run := s.zeroed.findFit(unit.ID, length, base.DeviceRange{Start: unprobed.End, End: MaxUnitSize}); run.Length() >= length {
+	if run := s.free.Zeroed.FindFit(unit.ID, length, base.DeviceRange{Start: unprobed.End, End: MaxUnitSize}); run.Length() >= length {
 		return base.DeviceRange{Start: run.End - base.DeviceOffset(length), End: run.End}
 	}
-	run := s.zeroed.findFit(unit.ID, length, base.DeviceRange{End: unprobed.Start})
+	run := s.free.Zeroed.FindFit(unit.ID, length, base.DeviceRange{End: unprobed.Start})
 	if run.Length() < length {
-		run = s.zeroed.findFit(unit.ID, length, wholeUnit)
+		run = s.free.Zeroed.FindFit(unit.ID, length, space.WholeUnit())
 	}
 	return base.NewRange(run.Start, min(length, run.Length()))
 }
 
 func (s *State) freeArchiveArea(unit *Unit, areaIndex uint8) {
 	for _, r := range unit.Archive.Areas[areaIndex] {
-		s.dirty.add(unit.ID, r)
+		s.free.Dirty.Add(unit.ID, r)
 		unit.FreedEnd = max(unit.FreedEnd, r.End)
 	}
 	unit.Archive.Areas[areaIndex] = nil

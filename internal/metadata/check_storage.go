@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 )
 
 type fileOnUnit struct {
@@ -34,7 +35,7 @@ func (c *checker) checkStorage() {
 	}
 	c.checkUsage(usage)
 	for id, unit := range c.units.All() {
-		c.checkTiling(unit, slices.Concat(rangesByUnit[id], slices.Concat(unit.Archive.Areas[:]...), c.checkPool(&c.zeroed, unit), c.checkPool(&c.dirty, unit)))
+		c.checkTiling(unit, slices.Concat(rangesByUnit[id], slices.Concat(unit.Archive.Areas[:]...), c.checkPool(&c.free.Zeroed, unit), c.checkPool(&c.free.Dirty, unit)))
 		delete(rangesByUnit, id)
 	}
 	if len(rangesByUnit) > 0 {
@@ -69,20 +70,12 @@ func (c *checker) checkUsage(expected map[fileOnUnit]uint64) {
 	}
 }
 
-// checkPool verifies the size index and the total of pool, and returns its runs on unit.
-func (c *checker) checkPool(pool *spacePool, unit Unit) (runs []base.DeviceRange) {
-	var total uint64
-	for start, end := range pool.runs.Scan(unit.ID) {
-		run := base.DeviceRange{Start: start, End: end}
-		if indexedEnd, _ := pool.runsBySize.Get(getSizeClass(unit.ID, run.Length()), start); indexedEnd != end {
-			c.report("free bytes %d to %d of unit %q are missing from the size index", start, end, unit.Name)
-		}
-		runs, total = append(runs, run), total+run.Length()
+// checkPool verifies pool, and returns its runs on unit.
+func (c *checker) checkPool(pool *space.Pool, unit Unit) []base.DeviceRange {
+	for _, problem := range pool.Check(unit.ID) {
+		c.report("unit %q: %s", unit.Name, problem)
 	}
-	if total != pool.getTotal(unit.ID) {
-		c.report("unit %q counts %d free bytes, expected %d", unit.Name, pool.getTotal(unit.ID), total)
-	}
-	return runs
+	return slices.Collect(pool.Scan(unit.ID, space.WholeUnit()))
 }
 
 func (c *checker) checkTiling(unit Unit, ranges []base.DeviceRange) {

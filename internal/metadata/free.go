@@ -79,7 +79,7 @@ func (s *State) ListPendingFrees(unit base.UnitID, maxCount int, maxBytes uint64
 		if maxCount == 0 || maxBytes == 0 {
 			break
 		}
-		if run, found := s.dirty.findRun(unit, free.Storage.Start); found && run.Covers(free.Storage) {
+		if run, found := s.free.Dirty.FindRun(unit, free.Storage.Start); found && run.Covers(free.Storage) {
 			ranges = append(ranges, free.Storage)
 		}
 		last, maxCount, maxBytes = number, maxCount-1, maxBytes-min(maxBytes, free.Storage.Length())

@@ -1,5 +1,7 @@
 package metadata
 
+import "github.com/fencefs/fencefs/internal/metadata/space"
+
 // Limits on the state that clients can create. They are part of the state
 // machine: replicas with different values would diverge.
 const (
@@ -8,7 +10,7 @@ const (
 	MaxOwnerLength   = 1024 // NFS4_OPAQUE_LIMIT
 	MaxLinkCount     = 65000
 	MaxFileSize      = 1 << 60
-	MaxUnitSize      = 1 << 56
+	MaxUnitSize      = space.MaxUnitSize
 
 	MaxClients             = 65536
 	MaxClientsPerHost      = 2048

@@ -130,7 +130,7 @@ func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64,
 			return 0, s.getShortageError()
 		}
 	}
-	if s.zeroed.getTotal(selected) == 0 {
+	if s.free.Zeroed.GetTotal(selected) == 0 {
 		return 0, fmt.Errorf("%w on unit %d", ErrZeroingPending, selected)
 	}
 	return selected, nil

@@ -1,6 +1,9 @@
 package metadata
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
+)
 
 // getUnprobedRange returns the storage of a unit that a stock client can access directly.
 func (s *State) getUnprobedRange(id base.UnitID) base.DeviceRange {
@@ -12,10 +15,8 @@ func (s *State) getUnprobedRange(id base.UnitID) base.DeviceRange {
 // its probe zones are included only when no other block is zeroed.
 func (s *State) getAllocationBounds(unit base.UnitID) base.DeviceRange {
 	unprobed := s.getUnprobedRange(unit)
-	if s.GetClusterVersion() >= base.ClusterVersion2 && !s.zeroed.findFit(unit, base.BlockSize, unprobed).IsEmpty() {
+	if s.GetClusterVersion() >= base.ClusterVersion2 && !s.free.Zeroed.FindFit(unit, base.BlockSize, unprobed).IsEmpty() {
 		return unprobed
 	}
-	return wholeUnit
+	return space.WholeUnit()
 }
-
-var wholeUnit = base.DeviceRange{End: MaxUnitSize}

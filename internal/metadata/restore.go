@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 )
 
 const (
@@ -226,7 +227,7 @@ func (r *storageRestore) buildReport() RestoreReport {
 
 func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
 	for extent := range r.cleared.scan(id, allBlocks) {
-		for range r.undated.scan(extent.Unit, extent.StorageRange()) {
+		for range r.undated.Scan(extent.Unit, extent.StorageRange()) {
 			return true
 		}
 	}
@@ -235,7 +236,7 @@ func (r *storageRestore) hasUndatedBlocks(id base.FileID) bool {
 
 // ListZeroedRanges returns the allocatable space of unit.
 func (s *State) ListZeroedRanges(unit base.UnitID) []base.DeviceRange {
-	return slices.Collect(s.zeroed.scan(unit, base.DeviceRange{End: MaxUnitSize}))
+	return slices.Collect(s.free.Zeroed.Scan(unit, space.WholeUnit()))
 }
 
 // GroupProvisionalRanges returns the sorted storage of the provisional extents on unit, by path. It scans all files.
@@ -255,7 +256,7 @@ func (s *State) GroupProvisionalRanges(unit base.UnitID) map[string][]base.Devic
 // SelectDirtyRanges returns the parts of ranges that are dirty space of unit.
 func (s *State) SelectDirtyRanges(unit base.UnitID, ranges []base.DeviceRange) (selected []base.DeviceRange) {
 	for _, r := range ranges {
-		for run := range s.dirty.scan(unit, r) {
+		for run := range s.free.Dirty.Scan(unit, r) {
 			selected = append(selected, run.Intersect(r))
 		}
 	}

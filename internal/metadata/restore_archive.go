@@ -59,8 +59,8 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 		unit.Archive.Zeroing, unit.RestoredLog = restored.Zeroing, RestoredLog{}
 		s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld)
 		for _, r := range restored.ForeignRanges {
-			for _, gap := range storage.reused.listGaps(unit.ID, r) {
-				storage.reused.add(unit.ID, gap)
+			for _, gap := range storage.reused.ListGaps(unit.ID, r) {
+				storage.reused.Add(unit.ID, gap)
 			}
 		}
 	}

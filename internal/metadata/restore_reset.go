@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
@@ -11,7 +12,7 @@ import (
 type storageReset struct {
 	*State
 	// reused holds the blocks that may have had another owner.
-	reused spacePool
+	reused space.Pool
 	// cleared holds the file ranges that became holes because their blocks were reused.
 	// missing holds those whose newest data may be on a unit that is not present.
 	cleared, missing extentMap
@@ -19,16 +20,16 @@ type storageReset struct {
 
 func (s *State) newStorageReset() *storageReset {
 	r := &storageReset{State: s}
-	r.reused.initTables(&s.undo)
+	s.initPool(&r.reused)
 	table.OfGrouped(&r.cleared.rows).Init(&s.undo)
 	table.OfGrouped(&r.missing.rows).Init(&s.undo)
 	return r
 }
 
-func (p *spacePool) initTables(undo *table.UndoLog) {
-	table.OfGrouped(&p.runs).Init(undo)
-	table.OfGrouped(&p.runsBySize).Init(undo)
-	table.OfMap(&p.totals).Init(undo)
+func (s *State) initPool(pool *space.Pool) {
+	for _, t := range pool.ListTables() {
+		t.Init(&s.undo)
+	}
 }
 
 // unmapStorage frees the provisional extents, the reused blocks, and all blocks on the units that are not present.
@@ -41,7 +42,7 @@ func (r *storageReset) unmapStorage(isPresent func(base.UnitID) bool) {
 		if !isPresent(extent.Unit) {
 			r.missing.insert(row.Group, extent)
 		}
-		for storage := range r.reused.scan(extent.Unit, extent.StorageRange()) {
+		for storage := range r.reused.Scan(extent.Unit, extent.StorageRange()) {
 			r.cleared.insert(row.Group, clipToStorage(extent, storage))
 		}
 	}
@@ -62,14 +63,10 @@ func clipToStorage(extent base.Extent, storage base.DeviceRange) base.Extent {
 // markFreeSpaceDirty allows for the files that were given zeroed blocks after the backup.
 func (r *storageReset) markFreeSpaceDirty() {
 	for _, unit := range r.units.Values() {
-		for start, end := range r.zeroed.runs.Scan(unit.ID) {
-			r.dirty.add(unit.ID, base.DeviceRange{Start: start, End: end})
-			unit.FreedEnd = max(unit.FreedEnd, end)
-		}
-		r.zeroed.removeUnit(unit.ID)
+		unit.FreedEnd = max(unit.FreedEnd, r.free.MarkUnitDirty(unit.ID))
 		r.pendingFrees.DeleteGroup(unit.ID) // A later move can have those blocks.
-		for _, end := range r.reused.runs.Scan(unit.ID) {
-			unit.FreedEnd = max(unit.FreedEnd, end)
+		for run := range r.reused.Scan(unit.ID, space.WholeUnit()) {
+			unit.FreedEnd = max(unit.FreedEnd, run.End)
 		}
 		r.units.Set(unit.ID, unit)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
@@ -18,7 +19,7 @@ type storageRestore struct {
 	*storageReset
 	input RestoreInput
 	// undated holds the reused blocks that only a record with IsUndated names.
-	undated     spacePool
+	undated     space.Pool
 	moves       map[moveID]*tracedMove
 	isCommitted map[RelocationID]bool
 	// isAbandoned caches the results of hasWrittenSource.
@@ -56,7 +57,7 @@ type tracedMove struct {
 func (s *State) newStorageRestore(input RestoreInput) *storageRestore {
 	r := &storageRestore{storageReset: s.newStorageReset(), input: input, moves: map[moveID]*tracedMove{}, followedFiles: map[base.FileID]bool{}}
 	r.isCommitted, r.isAbandoned = map[RelocationID]bool{}, map[RelocationID]bool{}
-	r.undated.initTables(&s.undo)
+	s.initPool(&r.undated)
 	for _, ranges := range [...]*extentMap{&r.uncertain, &r.lastSources, &r.lastTargets} {
 		table.OfGrouped(&ranges.rows).Init(&s.undo)
 	}
@@ -101,14 +102,14 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 				r.traceTarget(move)
 			}
 			if move.Source.Unit == unit {
-				move.intactSource, move.isSourceKnown = r.reused.listGaps(unit, move.Source.StorageRange()), true
+				move.intactSource, move.isSourceKnown = r.reused.ListGaps(unit, move.Source.StorageRange()), true
 			}
 		}
 		for _, zeroed := range record.Ranges {
-			for _, gap := range r.reused.listGaps(unit, zeroed) {
-				r.reused.add(unit, gap)
+			for _, gap := range r.reused.ListGaps(unit, zeroed) {
+				r.reused.Add(unit, gap)
 				if record.IsUndated {
-					r.undated.add(unit, gap)
+					r.undated.Add(unit, gap)
 				}
 			}
 		}
@@ -118,7 +119,7 @@ func (r *storageRestore) traceRecords(unit base.UnitID, records []ReuseRecord) {
 
 func (r *storageRestore) traceTarget(move *tracedMove) {
 	_, move.isTargetKnown = r.input.Units[move.Target.Unit]
-	move.intactTarget = r.reused.listGaps(move.Target.Unit, move.Target.StorageRange())
+	move.intactTarget = r.reused.ListGaps(move.Target.Unit, move.Target.StorageRange())
 }
 
 // endRunningRelocations adds the moves that were running at the backup, whose records may precede its position.
@@ -358,9 +359,9 @@ func (r *storageRestore) compareUnrecordedCopies(move *tracedMove) (moveOutcome,
 
 // mapStorage maps the file to the parts of extent that no file owns.
 func (r *storageRestore) mapStorage(id base.FileID, extent base.Extent) {
-	for _, storage := range slices.Collect(r.dirty.scan(extent.Unit, extent.StorageRange())) {
+	for _, storage := range slices.Collect(r.free.Dirty.Scan(extent.Unit, extent.StorageRange())) {
 		part := clipToStorage(extent, storage)
-		r.dirty.remove(part.Unit, storage)
+		r.free.Dirty.Remove(part.Unit, storage)
 		r.freeExtents(id, part.Range)
 		r.chargeStorage(id, part.Unit, storage.Length())
 		r.committed.insertMerged(id, part)

@@ -134,10 +134,10 @@ type MarkZeroed struct {
 
 func (c MarkZeroed) apply(s *State) (None, error) {
 	for _, r := range c.Ranges {
-		if r.IsEmpty() || (r.Start|r.End)%base.BlockSize != 0 || !s.dirty.remove(c.Unit, r) {
+		if r.IsEmpty() || (r.Start|r.End)%base.BlockSize != 0 || !s.free.Dirty.Remove(c.Unit, r) {
 			return None{}, fmt.Errorf("%w: bytes %d to %d of unit %d are not dirty blocks", ErrInvalid, r.Start, r.End, c.Unit)
 		}
-		s.zeroed.add(c.Unit, r)
+		s.free.Zeroed.Add(c.Unit, r)
 	}
 	_, err := s.updateUnit(c.Unit, func(unit *Unit) error {
 		if s.IsArchiveActive() { // The reuse log is closed, so a record that was being written stays uncounted.

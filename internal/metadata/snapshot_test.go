@@ -145,7 +145,7 @@ func TestCheckFindsCorruption(t *testing.T) {
 	f, image := newPopulatedFixture(t)
 	corruptions := map[string]func(*State){
 		"are leaked":      func(s *State) { s.committed.rows.Delete(image, 0) },
-		"are owned twice": func(s *State) { s.dirty.add(1, base.DeviceRange{End: base.BlockSize}) },
+		"are owned twice": func(s *State) { s.free.Dirty.Add(1, base.DeviceRange{End: base.BlockSize}) },
 		"stray key":       func(s *State) { s.fences.Delete(2) },
 		"also holds":      func(s *State) { s.layouts.Set(image, 2, Layout{File: image, Key: 2, Read: RangeSet{allBlocks}}) },
 		"link count":      func(s *State) { s.entriesByName.Delete(RootID, "image") },

@@ -11,9 +11,11 @@
 package metadata
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/space"
 	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
@@ -70,8 +72,7 @@ type State struct {
 	provisional extentMap                                       // Each lies inside the Write ranges of one layout.
 	usage       table.Grouped[base.FileID, base.UnitID, uint64] // Bytes that a file owns on a unit.
 	relocations table.Map[base.FileID, Relocation]
-	zeroed      spacePool
-	dirty       spacePool
+	free        space.Allocator
 	units       table.Map[base.UnitID, Unit]
 	backups     table.Map[Timestamp, Backup]
 	zeroings    table.Grouped[base.UnitID, uint64, []base.DeviceRange] // By the index at which the batch began.
@@ -114,7 +115,7 @@ type State struct {
 
 // listTables returns every table, in snapshot order. New tables are appended.
 func (s *State) listTables() []table.Table {
-	return []table.Table{
+	return slices.Concat([]table.Table{
 		table.OfMap(&s.files),
 		table.OfGrouped(&s.entriesByName),
 		table.OfGrouped(&s.namesByCookie),
@@ -125,12 +126,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.provisional.rows),
 		table.OfGrouped(&s.usage),
 		table.OfMap(&s.relocations),
-		table.OfGrouped(&s.zeroed.runs),
-		table.OfGrouped(&s.zeroed.runsBySize),
-		table.OfMap(&s.zeroed.totals),
-		table.OfGrouped(&s.dirty.runs),
-		table.OfGrouped(&s.dirty.runsBySize),
-		table.OfMap(&s.dirty.totals),
+	}, s.free.ListTables(), []table.Table{
 		table.OfMap(&s.units),
 		table.OfMap(&s.hosts),
 		table.OfMap(&s.clients),
@@ -157,7 +153,7 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.pendingFrees),
 		table.OfMap(&s.guestDisks),
 		table.OfGrouped(&s.zeroings),
-	}
+	})
 }
 
 func newEmptyState() *State {

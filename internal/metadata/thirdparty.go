@@ -28,7 +28,7 @@ func (c SetUnitCredentials) apply(s *State) (Unit, error) {
 func (s *State) markThirdPartySpaceDirty() {
 	for _, unit := range s.units.Values() {
 		if unit.ThirdParty {
-			s.markZeroedSpaceDirty(unit.ID)
+			s.free.MarkUnitDirty(unit.ID)
 		}
 	}
 }

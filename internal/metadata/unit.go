@@ -314,8 +314,7 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	for _, id := range s.deletedFiles.Keys() {
 		s.dropUnitExtents(id, c.Unit)
 	}
-	s.zeroed.removeUnit(c.Unit)
-	s.dirty.removeUnit(c.Unit)
+	s.free.RemoveUnit(c.Unit)
 	s.pendingFrees.DeleteGroup(c.Unit)
 	s.units.Delete(c.Unit)
 	s.recordUnitRemoval(unit)
@@ -341,15 +340,8 @@ var _ Command[None] = PrepareUnitRemoval{}
 
 func (c PrepareUnitRemoval) apply(s *State) (None, error) {
 	_, err := s.getUnusedUnit(c.Unit)
-	s.markZeroedSpaceDirty(c.Unit)
+	s.free.MarkUnitDirty(c.Unit)
 	return None{}, err
-}
-
-func (s *State) markZeroedSpaceDirty(unit base.UnitID) {
-	for start, end := range s.zeroed.runs.Scan(unit) {
-		s.dirty.add(unit, base.DeviceRange{Start: start, End: end})
-	}
-	s.zeroed.removeUnit(unit)
 }
 
 // dropUnitExtents frees the extents that a deleted file has on a unit that is being removed.
