@@ -35,82 +35,6 @@ const entryVersion = 1
 
 type opcode uint8
 
-// commandTypes is indexed by opcode. Opcodes are stored in the Raft log: never renumber them.
-var commandTypes = [...]commandType{
-	1: describe[BeginTerm](), 3: describe[CompleteBootstrap](), 4: describe[RaiseClusterVersion](),
-
-	10: describe[Create](), 11: describe[Link](), 12: describe[Remove](), 13: describe[Rename](),
-	14: describe[SetAttributes](), 15: describe[ReclaimFile](),
-
-	20: describe[ExchangeID](), 21: describe[CreateSession](), 22: describe[DestroySession](),
-	23: describe[DestroyClient](), 24: describe[ExpireClient](), 25: describe[CompleteReclaim](),
-	26: describe[UpdateSession](),
-
-	30: describe[OpenFile](), 31: describe[DowngradeOpen](), 32: describe[CloseFile](),
-	33: describe[LockRange](), 34: describe[UnlockRange](), 35: describe[FreeStateID](),
-
-	40: describe[GetLayout]().withoutReplay(), 41: describe[CommitLayout](), 42: describe[ReturnLayout](),
-	44: describe[RecallLayout]().withoutReplay(),
-	45: describe[PrepareWrite]().withoutReplay(), 46: describe[FinishWrite](),
-	47: describe[Deallocate](), 48: describe[DeallocateStep]().withoutReplay(),
-
-	50: describe[CreateImage](), 51: describe[ResizeImage](), 52: describe[AttachImage](),
-	53: describe[ForgetAttachment](), 54: describe[PinImage](), 55: describe[MoveImage](), 56: describe[WatchFile](),
-
-	60: describe[BeginFence](), 61: describe[ConfirmFence](), 62: describe[RenewKey](),
-	63: describe[PutHost](), 64: describe[FenceHost](), 65: describe[RemoveHost](),
-
-	70: describe[AddUnit](), 71: describe[ActivateUnit](), 72: describe[SuspendUnit](),
-	73: describe[QuarantineUnit](), 74: describe[LiftQuarantine](), 75: describe[RemoveUnit](),
-	76: describe[RecordFlushCounters](), 77: describe[MarkZeroed](),
-
-	80: describe[AddReplica](), 81: describe[RemoveReplica](), 82: describe[SetMirrorState](),
-
-	90: describe[DrainUnit](), 91: describe[BeginRelocation](), 92: describe[EndRelocation](),
-
-	100: describe[OpenAttachment]().since(base.ClusterVersion2), 101: describe[TakeImage]().since(base.ClusterVersion2),
-	102: describe[ReleaseAttachment]().since(base.ClusterVersion2), 103: describe[RevokeExpiredDestinations]().since(base.ClusterVersion2),
-	104: describe[RevokeAttachments]().since(base.ClusterVersion2),
-	105: describe[RecordHandoff]().since(base.ClusterVersion2), 106: describe[RefuseDestination]().since(base.ClusterVersion2),
-	107: describe[StartDestination]().since(base.ClusterVersion2), 250: describe[RecordRun]().since(base.ClusterVersion5),
-	108: describe[RecordGuestSize]().since(base.ClusterVersion6), 109: describe[RecordGuestDisks]().since(base.ClusterVersion7),
-	110: describe[AllowRestore]().since(base.ClusterVersion7), 111: describe[UseRestorePermission]().since(base.ClusterVersion7),
-
-	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
-
-	120: describe[AssignHistory]().since(base.ClusterVersion2), 121: describe[RecordDisks]().since(base.ClusterVersion2),
-	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
-
-	160: describe[StartArchive]().since(base.ClusterVersion7), 161: describe[SetArchiveMember]().since(base.ClusterVersion7),
-	162: describe[ReserveArchiveArea]().since(base.ClusterVersion7), 163: describe[ReleaseArchiveAreas]().since(base.ClusterVersion7),
-
-	164: describe[RecordReceipts]().since(base.ClusterVersion7), 165: describe[TrustReplica]().since(base.ClusterVersion7),
-	166: describe[ConfirmUnitAddition]().since(base.ClusterVersion7),
-
-	140: describe[RecordBackup]().since(base.ClusterVersion2),
-
-	230: describe[PrepareUnitRemoval]().since(base.ClusterVersion3), 231: describe[LeaveLostHome]().since(base.ClusterVersion3),
-	232: describe[AgeBackups]().since(base.ClusterVersion3),
-	233: describe[MarkReplicaSetsUnverified]().since(base.ClusterVersion3), 234: describe[VerifyReplicaSet]().since(base.ClusterVersion3),
-	235: describe[ConfirmRemovalRecord]().since(base.ClusterVersion4), 236: describe[ConfirmFrees]().since(base.ClusterVersion5),
-
-	175: describe[AdvanceSlot]().since(base.ClusterVersion2), 176: describe[CreateImageForHost]().since(base.ClusterVersion2),
-
-	190: describe[SetUnitCredentials]().since(base.ClusterVersion2), 254: describe[SetReplicaAddresses]().since(base.ClusterVersion3),
-	225: describe[RecordUnitStamp]().since(base.ClusterVersion3),
-
-	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
-
-	210: describe[RevokeFileState]().since(base.ClusterVersion3), 211: describe[ReserveInitiator]().since(base.ClusterVersion3),
-
-	212: describe[BeginWrite]().withoutReplay().since(base.ClusterVersion5), 213: describe[ResolveWrite]().since(base.ClusterVersion5),
-
-	243: describe[SetRetentionID]().since(base.ClusterVersion3), 244: describe[RestoreClaims]().since(base.ClusterVersion5),
-
-	226: describe[BeginAppend]().since(base.ClusterVersion3), 227: describe[AbandonAppend]().since(base.ClusterVersion3),
-	228: describe[CleanTail]().since(base.ClusterVersion3), 229: describe[FinishTruncation]().since(base.ClusterVersion3),
-}
-
 var opcodesByType = func() map[reflect.Type]opcode {
 	opcodes := make(map[reflect.Type]opcode)
 	for index, description := range commandTypes {
@@ -123,6 +47,7 @@ var opcodesByType = func() map[reflect.Type]opcode {
 type commandType struct {
 	goType  reflect.Type
 	version base.ClusterVersion // The first that enables it.
+	traits  Traits
 	execute func(s *State, body []byte) (any, error)
 	// decodeResult is nil if a retry executes the command again.
 	decodeResult func(encoded []byte) (any, error)
@@ -156,6 +81,11 @@ func (t commandType) withoutReplay() commandType {
 // since marks a command that servers before version cannot decode.
 func (t commandType) since(version base.ClusterVersion) commandType {
 	t.version = version
+	return t
+}
+
+func (t commandType) with(traits Traits) commandType {
+	t.traits = traits
 	return t
 }
 

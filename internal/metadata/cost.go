@@ -34,46 +34,71 @@ const (
 // EstimateCost returns the cost of command, or 0 if that is constant. An error
 // means that the command must not be proposed. The estimate takes bounded time itself.
 func (s *State) EstimateCost(command any) (Cost, error) {
-	switch c := command.(type) {
-	case GetLayout:
-		if c.SkipAllocation {
-			return s.estimateStateScan(c.File), nil
-		}
-		return s.estimateAllocation(c.File, c.Required, c.Mode == base.IOModeReadWrite)
-	case PrepareWrite:
-		return s.estimateAllocation(c.File, c.Range, !c.SkipAllocation)
-	case CommitLayout:
-		return s.estimateCommit(c)
-	case Deallocate:
-		return s.estimateFree(c.File, c.Range), nil
-	case DeallocateStep:
-		return s.estimateFree(c.File, c.Range), nil
-	case ReclaimFile:
-		return s.estimateFree(c.File, allBlocks), nil
-	case FinishTruncation:
-		file, _ := s.files.Get(c.File)
-		return s.estimateFree(c.File, rangeFrom(base.FileOffset(file.Size))), nil
-	case ResizeImage:
-		return s.estimateFree(c.File, rangeFrom(base.FileOffset(c.Size))), nil
-	case SetAttributes:
-		if c.Attributes.Size == nil {
-			return 0, nil
-		}
-		return s.estimateFree(c.File, rangeFrom(base.FileOffset(*c.Attributes.Size))), nil
-	case Rename:
-		return s.estimateRename(c)
-	case RemoveUnit:
-		return s.estimateUnitRemoval()
-	case OpenFile:
-		entry, _ := s.entriesByName.Get(c.Directory, c.Name)
-		return s.estimateStateScan(max(c.File, entry.File)), nil
-	case CloseFile:
+	if estimator, hasCost := command.(costEstimator); hasCost {
+		return estimator.estimateCost(s)
+	}
+	return 0, nil
+}
+
+type costEstimator interface {
+	estimateCost(s *State) (Cost, error)
+}
+
+var _ = []costEstimator{
+	CloseFile{}, CommitLayout{}, Deallocate{}, DeallocateStep{}, FinishTruncation{}, GetLayout{}, LockRange{},
+	OpenFile{}, PrepareWrite{}, ReclaimFile{}, RemoveUnit{}, Rename{}, ResizeImage{}, SetAttributes{},
+}
+
+func (c GetLayout) estimateCost(s *State) (Cost, error) {
+	if c.SkipAllocation {
 		return s.estimateStateScan(c.File), nil
-	case LockRange:
-		return s.estimateStateScan(c.File), nil
-	default:
+	}
+	return s.estimateAllocation(c.File, c.Required, c.Mode == base.IOModeReadWrite)
+}
+
+func (c PrepareWrite) estimateCost(s *State) (Cost, error) {
+	return s.estimateAllocation(c.File, c.Range, !c.SkipAllocation)
+}
+
+func (c Deallocate) estimateCost(s *State) (Cost, error) {
+	return s.estimateFree(c.File, c.Range), nil
+}
+
+func (c DeallocateStep) estimateCost(s *State) (Cost, error) {
+	return s.estimateFree(c.File, c.Range), nil
+}
+
+func (c ReclaimFile) estimateCost(s *State) (Cost, error) {
+	return s.estimateFree(c.File, allBlocks), nil
+}
+
+func (c FinishTruncation) estimateCost(s *State) (Cost, error) {
+	file, _ := s.files.Get(c.File)
+	return s.estimateFree(c.File, rangeFrom(base.FileOffset(file.Size))), nil
+}
+
+func (c ResizeImage) estimateCost(s *State) (Cost, error) {
+	return s.estimateFree(c.File, rangeFrom(base.FileOffset(c.Size))), nil
+}
+
+func (c SetAttributes) estimateCost(s *State) (Cost, error) {
+	if c.Attributes.Size == nil {
 		return 0, nil
 	}
+	return s.estimateFree(c.File, rangeFrom(base.FileOffset(*c.Attributes.Size))), nil
+}
+
+func (c OpenFile) estimateCost(s *State) (Cost, error) {
+	entry, _ := s.entriesByName.Get(c.Directory, c.Name)
+	return s.estimateStateScan(max(c.File, entry.File)), nil
+}
+
+func (c CloseFile) estimateCost(s *State) (Cost, error) {
+	return s.estimateStateScan(c.File), nil
+}
+
+func (c LockRange) estimateCost(s *State) (Cost, error) {
+	return s.estimateStateScan(c.File), nil
 }
 
 func (s *State) estimateStateScan(id base.FileID) Cost {
@@ -115,7 +140,7 @@ func (s *State) countExtents(file File, blocks base.FileRange, allocates bool) (
 	return extentCount, newCount
 }
 
-func (s *State) estimateCommit(c CommitLayout) (Cost, error) {
+func (c CommitLayout) estimateCost(s *State) (Cost, error) {
 	var extentCount Cost
 	for _, r := range c.Ranges {
 		for range s.committed.scan(c.File, r) {
@@ -141,7 +166,7 @@ func (s *State) estimateFree(id base.FileID, r base.FileRange) Cost {
 	return extentCount + s.estimateStateScan(id)
 }
 
-func (s *State) estimateRename(c Rename) (Cost, error) {
+func (c Rename) estimateCost(s *State) (Cost, error) {
 	if source, _ := s.Lookup(c.SourceDirectory, c.SourceName); source.Type != TypeDirectory || c.SourceDirectory == c.TargetDirectory {
 		return 0, nil
 	}
@@ -156,8 +181,8 @@ func (s *State) estimateRename(c Rename) (Cost, error) {
 	return depth / lookupsPerCost, nil
 }
 
-// estimateUnitRemoval counts the extents of deleted files, which the command scans and may free.
-func (s *State) estimateUnitRemoval() (Cost, error) {
+// estimateCost counts the extents of deleted files, which the command scans and may free.
+func (RemoveUnit) estimateCost(s *State) (Cost, error) {
 	var extentCount Cost
 	for id := range s.deletedFiles.All() {
 		if s.layouts.HasGroup(id) {

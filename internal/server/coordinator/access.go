@@ -262,8 +262,9 @@ func (c *Coordinator) isUnitUnavailable(id base.UnitID) (isUnavailable bool) {
 // waits for mediated I/O, and recalls the layouts that conflict.
 func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation string, file base.FileID, command metadata.Command[R]) (result R, err error) {
 	a := c.newAccess(Requester{}, accessModify, operation, file, base.WholeFile())
-	_, a.mayGrowFile = any(command).(metadata.ResizeImage)
-	if _, isRevocation := any(command).(metadata.RevokeAttachments); isRevocation && c.awaitsUnit(file) {
+	traits := metadata.GetTraits(command)
+	a.mayGrowFile = traits.Has(metadata.TraitMayGrowFile)
+	if traits.Has(metadata.TraitKeepsStorage) && c.awaitsUnit(file) {
 		// A write to a lost unit keeps its locks until that is removed, which needs the revocation first.
 		// That frees nothing, and nothing is granted meanwhile, so it needs no lock.
 		a.required, a.held = base.FileRange{}, base.FileRange{}
@@ -282,9 +283,7 @@ func ProposeExclusive[R any](ctx context.Context, c *Coordinator, operation stri
 	if err != nil {
 		return result, err
 	}
-	switch any(command).(type) {
-	case metadata.RevokeAttachments, metadata.LeaveLostHome:
-		// These precede the removal of a lost unit and grant nothing, so witnesses take its mark, as for that removal.
+	if traits.Has(metadata.TraitPrecedesUnitRemoval) { // Witnesses take the mark of the lost unit, as for its removal.
 		return result, c.ConfirmChange(ctx, start, slices.DeleteFunc(c.listUnitsOfFiles(file), c.isUnitUnavailable))
 	}
 	return result, c.Units.ConfirmUnits(ctx, start, units)

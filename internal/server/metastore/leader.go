@@ -124,7 +124,7 @@ func ProposeAndNotify[R any](l *Leader, header metadata.Header, command metadata
 	if applied.err != nil {
 		return result, applied.err
 	}
-	if isClusterChange(command) {
+	if !metadata.GetTraits(command).Has(metadata.TraitWakesNobody) {
 		l.NotifyChange()
 	}
 	return applied.result.(R), nil
@@ -135,23 +135,6 @@ func convertLogError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrTermEnded, err)
-}
-
-// isClusterChange reports whether command can change keys, fences, hosts, units
-// or free space. The frequent commands concern one file and wake nobody.
-func isClusterChange(command any) bool {
-	switch command.(type) {
-	case metadata.GetLayout, metadata.CommitLayout, metadata.ReturnLayout, metadata.RecallLayout,
-		metadata.PrepareWrite, metadata.FinishWrite, metadata.Deallocate, metadata.DeallocateStep, metadata.SetAttributes,
-		metadata.BeginAppend, metadata.AbandonAppend, metadata.CleanTail, metadata.FinishTruncation, metadata.RestoreClaims,
-		metadata.Create, metadata.Link, metadata.Remove, metadata.Rename,
-		metadata.OpenFile, metadata.CloseFile, metadata.LockRange, metadata.UnlockRange,
-		metadata.CreateImage, metadata.CreateImageForHost, metadata.AttachImage, metadata.ForgetAttachment, metadata.RecordFlushCounters,
-		metadata.OpenAttachment, metadata.TakeImage, metadata.ReleaseAttachment, metadata.RecordUnitStamp, metadata.ConfirmFrees, metadata.RecordReceipts:
-		return false
-	default:
-		return true
-	}
 }
 
 // WatchChange returns a channel that is closed after the next change of keys,
