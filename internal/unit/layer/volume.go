@@ -6,6 +6,7 @@ package layer
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -121,8 +122,9 @@ const DefaultCacheSize = 2 << 30
 // Options configure a Volume.
 type Options struct {
 	Device    Device
-	UnitSize  uint64 // In bytes. It cannot change once the unit has had a layer.
-	CacheSize uint64 // In bytes. 0 means DefaultCacheSize. Memory is allocated as pages are read.
+	UnitSize  uint64       // In bytes. It cannot change once the unit has had a layer.
+	CacheSize uint64       // In bytes. 0 means DefaultCacheSize. Memory is allocated as pages are read.
+	Logger    *slog.Logger // Receives background errors. Nil discards them.
 }
 
 // GetStoreSize returns the size of the store under a unit of unitSize bytes. Unused addresses take no space.

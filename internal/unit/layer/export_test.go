@@ -1,0 +1,63 @@
+package layer
+
+import (
+	"cmp"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Engine gives the tests, which import the reference and so are another package, the steps of maintenance.
+type Engine = engine
+
+// Tuning has the parameters of a test's engine. Zero selects the default.
+type Tuning struct {
+	JournalBlockCount, ReserveBlockCount, DataBlockLimit uint64
+	IsSynchronous                                        bool
+	RemovedRule                                          string
+}
+
+var Rules = []rule{
+	ruleEraseBeforeUse, ruleFlushErasure, ruleNeverStoreZeros, ruleVerifyTail, ruleOverwriteRemainder, ruleFlushRecovery,
+	ruleJournalBeforePage, rulePageBeforeSuperblock, ruleFreeAfterCheckpoint, ruleClearOwnership, ruleFollowOnlyUnowned,
+	ruleMergeOnlyChild, ruleFreeOnlyOwned, ruleCopyOnlyOwned, ruleUpdateDescendants, ruleFlushHome, ruleCopyAgain,
+}
+
+func NewEngine(options Options, t Tuning) *Engine {
+	e := newEngine(options)
+	e.tuning = tuning{
+		cmp.Or(t.JournalBlockCount, e.journalBlockCount), cmp.Or(t.ReserveBlockCount, e.reserveBlockCount), cmp.Or(t.DataBlockLimit, e.dataBlockLimit),
+		t.IsSynchronous, rule(t.RemovedRule),
+	}
+	return e
+}
+
+func (e *engine) Checkpoint() error {
+	return e.checkpointIf(func() bool { return e.getPhase() == phaseServing })
+}
+
+func (e *engine) RefillReserve() error { return e.refillReserve() }
+
+// EvictRegion drops the clean blocks of a region.
+func (e *engine) EvictRegion(index uint64) {
+	s := e.cache.getStripe(index)
+	s.Lock()
+	defer s.Unlock()
+	if r := s.regions[index]; r != nil {
+		e.cache.evictRegion(s, r)
+	}
+}
+
+// GetJournalUsage returns the fraction of the journal that has records.
+func (e *engine) GetJournalUsage() float64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return float64(e.log.head.Load()-uint64(e.log.tail)) / float64(e.journalBlockCount*recordsPerBlock)
+}
+
+// Areas has the addresses of the stored structures.
+type Areas struct{ Superblock, Journal, Table, Directory, Bitmap, Pool base.DeviceRange }
+
+func GetAreas(unitSize uint64) Areas {
+	g := computeGeometry(unitSize)
+	return Areas{blockRun{g.superblock, 1}.getRange(), g.journal.getRange(), g.table.getRange(), g.directory.getRange(), g.bitmap.getRange(), g.pool.getRange()}
+}
