@@ -72,7 +72,7 @@ func (u *unit) getStatus() control.Status {
 		ProcessID:        u.processID,
 		SupportedVersion: base.NewestClusterVersion,
 		TargetName:       u.settings.TargetName,
-		SizeBytes:        u.store.Size(),
+		SizeBytes:        u.getSize(),
 		AllocatedBytes:   space.UsedBytes,
 		DiskWarning:      u.getDiskWarning(space),
 		IsDiskFull:       space.AvailableBytes < minAvailableBytes || u.faults.isDiskFull.Load(),
@@ -161,6 +161,7 @@ func (u *unit) reconcile(request *control.ReconcileRequest) error {
 			return control.ErrNotReconciled // A witness or a disk failure intervened.
 		}
 		u.reconciledTerm = request.Stamp.Term
+		u.acceptsLayers.Store(u.state.Shared.LayeredSize != 0)
 		return nil
 	})
 }
@@ -171,6 +172,8 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	if err := u.applyInOrder(request.Stamp, func() error { return nil }); err != nil {
 		return err
 	}
+	permitsLayers := request.PermitsRecords // Both come with cluster version 7.
+	u.updateMirroredSize(permitsLayers)
 	if request.PermitsRecords {
 		u.volume.PermitRecords()
 	}
@@ -182,7 +185,8 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	}
 	err := u.applyInOrder(request.Stamp, func() error {
 		u.replaceAdmissionsLocked(request.Admissions, request.HighestKey)
-		u.receiptKey, u.isServing = request.ReceiptKey, true
+		u.receiptKey = request.ReceiptKey
+		u.beginServiceLocked(permitsLayers)
 		return nil
 	})
 	if err != nil {

@@ -51,7 +51,12 @@ func (n *nexus) removeHeldTasks(endTask func(*heldTask) bool) (hasRemoved bool) 
 
 // abortAndDrain returns once no command that the current permission forbids can reach the medium.
 func (n *nexus) abortAndDrain() {
-	n.runBatch(n.reads.Wait)
+	n.runBatch(func() {
+		n.reads.Wait()
+		if n.checkLayerAccess() != nil {
+			n.layerCommands.Wait()
+		}
+	})
 	if mutation.IsDisabled(mutation.AbortOnPreempt) {
 		return
 	}

@@ -26,6 +26,7 @@ type writerPage [regionsPerPage]struct {
 
 // landingRecord keeps the entries that control.Landing describes. A nil record keeps nothing.
 type landingRecord struct {
+	unitSize uint64
 	// writers changes under mutex. A write by a region's latest writer only reads it.
 	writers []atomic.Pointer[writerPage]
 
@@ -36,7 +37,7 @@ type landingRecord struct {
 }
 
 func newLandingRecord(unitSize uint64) *landingRecord {
-	return &landingRecord{writers: make([]atomic.Pointer[writerPage], unitSize/control.LandingRegionSize/regionsPerPage+1)}
+	return &landingRecord{unitSize: unitSize, writers: make([]atomic.Pointer[writerPage], unitSize/control.LandingRegionSize/regionsPerPage+1)}
 }
 
 // recordChange records a write of data, or a deallocation if data is nil.
@@ -44,7 +45,11 @@ func (r *landingRecord) recordChange(writer reservation.Registration, extent bas
 	if r == nil {
 		return
 	}
-	kind, storedKey, attachmentHash := control.LandingWrite, uint64(writer.Key)+1, history.HashAttachment(data)
+	handle := base.PlainHandle
+	if uint64(extent.Start) >= r.unitSize {
+		handle, extent = base.SplitRange(extent)
+	}
+	kind, storedKey, attachmentHash := control.LandingWrite, uint64(writer.Key)+1, history.HashAttachment(data)+uint64(handle)
 	if groupNumber == control.CopyGroupNumber {
 		kind, storedKey = control.LandingCopy, 0
 	} else if data != nil && r.isLatestWriter(writer.Key, attachmentHash, extent) {
@@ -53,7 +58,7 @@ func (r *landingRecord) recordChange(writer reservation.Registration, extent bas
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if data == nil {
-		r.appendLocked(writer, control.Landing{Kind: control.LandingZero, Range: extent})
+		r.appendLocked(writer, control.Landing{Kind: control.LandingZero, Range: extent, Handle: handle})
 		return
 	}
 	for region, end := getRegionSpan(extent); region < end; region++ {
@@ -66,7 +71,7 @@ func (r *landingRecord) recordChange(writer reservation.Registration, extent bas
 		latest.attachmentHash.Store(attachmentHash)
 	}
 	prefix := slices.Clone(data[:control.LandingPrefixSize])
-	r.appendLocked(writer, control.Landing{Kind: kind, Range: extent, DataPrefix: prefix})
+	r.appendLocked(writer, control.Landing{Kind: kind, Range: extent, Handle: handle, DataPrefix: prefix})
 }
 
 func (r *landingRecord) isLatestWriter(key base.Key, attachmentHash uint64, extent base.DeviceRange) bool {

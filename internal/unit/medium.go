@@ -10,6 +10,8 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/disk"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/layer"
+	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -34,13 +36,16 @@ func (n *nexus) accessMedium(task *target.Task, permission *permission) error {
 		return nil
 	case disk.OperationGetLBAStatus:
 		return n.startGetLBAStatus(task)
+	case disk.OperationLayerCommand:
+		n.startLayerCommand(task)
+		return nil
 	case disk.OperationFlush:
 		n.statistics[flushCount]++
 	default:
 		if task.IsOrdered() {
 			n.reads.Wait()
 		}
-		if err := n.applyChange(task, permission.key); err != nil {
+		if err := n.applyChange(task, permission); err != nil {
 			return n.unit.convertStoreError(err, scsi.SenseWriteError)
 		}
 		if !request.IsFUA {
@@ -54,25 +59,25 @@ func (n *nexus) accessMedium(task *target.Task, permission *permission) error {
 	return nil
 }
 
-func (n *nexus) applyChange(task *target.Task, key base.Key) (err error) {
-	request, volume := &n.request, n.unit.volume
+func (n *nexus) applyChange(task *target.Task, permission *permission) (err error) {
+	request := &n.request
 	for _, extent := range request.Ranges {
 		switch {
 		case request.Operation == disk.OperationWrite && len(request.Data) > 0:
-			err = volume.Write(request.Data, extent.Start)
+			err = n.writeMedium(request.Data, extent.Start)
 			n.statistics[writeCount]++
 			n.statistics[writtenBytes] += uint64(len(request.Data))
 		case request.Operation == disk.OperationWriteSame:
 			err = n.writeRepeatedly(task, extent)
 		case request.Operation == disk.OperationDeallocate && !extent.IsEmpty():
-			err = volume.Deallocate(extent)
+			err = n.deallocateMedium(extent, permission)
 		default:
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		n.unit.faults.landings.recordChange(reservation.Registration{Nexus: n.id, Key: key}, extent, request.Data, task.CDB.GroupNumber())
+		n.unit.faults.landings.recordChange(reservation.Registration{Nexus: n.id, Key: permission.key}, extent, request.Data, task.CDB.GroupNumber())
 	}
 	return nil
 }
@@ -85,7 +90,7 @@ func (n *nexus) writeRepeatedly(task *target.Task, extent base.DeviceRange) erro
 		if n.session.Err() != nil || n.checkTask(task, n.permission.Load()) != nil {
 			return scsi.ErrTaskAborted
 		}
-		if err := n.unit.volume.Write(pattern[:min(uint64(len(pattern)), extent.Length())], extent.Start); err != nil {
+		if err := n.writeMedium(pattern[:min(uint64(len(pattern)), extent.Length())], extent.Start); err != nil {
 			return err
 		}
 	}
@@ -106,7 +111,7 @@ func (n *nexus) startRead(task *target.Task) {
 	*reply.buffer = slices.Grow((*reply.buffer)[:0], int(extent.Length()))
 	reply.result.Data = (*reply.buffer)[:extent.Length()]
 	switch {
-	case extent.IsEmpty() || n.unit.store.TryRead(reply.result.Data, extent.Start): // A key check must not touch the medium.
+	case extent.IsEmpty() || n.tryReadMedium(reply.result.Data, extent.Start): // A key check must not touch the medium.
 		n.finishReply(reply)
 	case task.IsOrdered():
 		reply.readData(extent)
@@ -122,14 +127,14 @@ func (n *nexus) startRead(task *target.Task) {
 }
 
 func (r *reply) readData(extent base.DeviceRange) {
-	if err := r.nexus.unit.volume.Read(r.result.Data, extent.Start); err != nil {
+	if err := r.nexus.readMedium(r.result.Data, extent.Start); err != nil {
 		r.result.Err = r.nexus.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
 	}
 }
 
 func (n *nexus) startGetLBAStatus(task *target.Task) error {
 	extent := n.request.Ranges[0]
-	run, err := n.unit.store.AllocationStatus(extent)
+	run, err := n.getAllocationStatus(extent)
 	if err != nil {
 		return n.unit.convertStoreError(err, scsi.SenseUnrecoveredReadError)
 	}
@@ -141,12 +146,17 @@ func (n *nexus) startGetLBAStatus(task *target.Task) error {
 
 // convertStoreError returns the outcome of a command whose access to the store failed.
 func (u *unit) convertStoreError(err error, mediumError scsi.Sense) error {
-	if errors.Is(err, scsi.ErrTaskAborted) {
+	switch {
+	case errors.Is(err, scsi.ErrTaskAborted), errors.Is(err, mirror.ErrNotPrimary), errors.Is(err, layer.ErrClosed):
 		return err
-	}
-	if errors.Is(err, store.ErrFailed) {
+	case errors.Is(err, store.ErrFailed):
 		u.failStorage(err)
 		return err
+	case errors.Is(err, layer.ErrUnknownLayer):
+		return scsi.SenseUnknownLayer.Err()
+	case errors.Is(err, layer.ErrConflict):
+		u.node.Logger.Warn("refusing a layer command", "error", err)
+		return scsi.SenseLayerConflict.Err()
 	}
 	u.statistics[mediumErrorCount].Add(1)
 	u.errorLog.Do(func() { u.node.Logger.Error("medium access failed", "error", err) })

@@ -44,6 +44,7 @@ func (u *unit) newCollector() prometheus.Collector {
 		u.collectCommandMetrics(sink)
 		u.collectStateMetrics(sink)
 		u.collectStorageMetrics(sink)
+		u.collectLayerMetrics(sink)
 	})
 }
 
@@ -85,7 +86,7 @@ func (u *unit) collectStateMetrics(sink metricSink) {
 
 func (u *unit) collectStorageMetrics(sink metricSink) {
 	space, integrity := u.store.Statistics(), &u.volume.Statistics
-	sink.emitCount("size_bytes", "Capacity of the logical unit.", u.store.Size())
+	sink.emitCount("size_bytes", "Capacity of the logical unit.", u.getSize())
 	sink.emitCount("used_bytes", "Space that the store occupies.", space.UsedBytes)
 	sink.emitCount("available_bytes", "Free space of the store's file system.", space.AvailableBytes)
 	sink.emitCount("disk_syncs_total", "Group flushes that reached the disk.", space.SyncCount)
@@ -94,4 +95,15 @@ func (u *unit) collectStorageMetrics(sink metricSink) {
 	sink.emitCount("scrubbed_bytes_total", "Data verified by scrubs.", integrity.ScrubbedBytes.Load())
 	sink.emitCount("corrupt_blocks_total", "Checksum failures.", integrity.CorruptBlockCount.Load())
 	sink.emitCount("repaired_blocks_total", "Corrupt blocks repaired from the secondary.", integrity.RepairedBlockCount.Load())
+}
+
+func (u *unit) collectLayerMetrics(sink metricSink) {
+	layers := u.getLayerStatistics()
+	sink.emitCount("layers", "Rows of the layer table.", layers.LayerCount)
+	sink.emitCount("layer_pool_used_bytes", "Data and map pages of layers.", layers.Pool.UsedBytes)
+	sink.emitCount("layer_pool_capacity_bytes", "Capacity of the pool of layers.", layers.Pool.CapacityBytes)
+	sink.emitCount("layer_cache_bytes", "Cached metadata of layers.", layers.CachedBytes)
+	sink.emitCount("layer_cache_misses_total", "Metadata blocks of layers that were read from the store.", layers.CacheMissCount)
+	sink.emitCount("layer_redirected_blocks_total", "First overwrites of a block in a layer.", layers.RedirectedBlockCount)
+	sink.emitCount("layer_checkpoints_total", "Checkpoints of the journal of layers.", layers.CheckpointCount)
 }

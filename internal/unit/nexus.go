@@ -12,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi/disk"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/layer"
 )
 
 // nexus runs the commands of one session. It implements target.Nexus.
@@ -21,6 +22,7 @@ type nexus struct {
 	session *target.Session
 	id      reservation.Nexus
 	disk    disk.Disk
+	layers  layer.Volume
 	closed  chan struct{}
 
 	receiptSigner *control.ReceiptSigner     // Used only by GetFlushReceipt.
@@ -28,6 +30,7 @@ type nexus struct {
 	hasAttention  atomic.Bool
 	attentions    []scsi.Sense // Guarded by unit.mutex.
 	reads         sync.WaitGroup
+	layerCommands sync.WaitGroup
 	backlog       backlog
 	// withdrawalCount counts the losses of writable ranges. A ping has followed settledWithdrawalCount of them.
 	withdrawalCount, settledWithdrawalCount atomic.Uint64
@@ -43,14 +46,17 @@ type nexus struct {
 	prefetchExtents [16]base.DeviceRange
 }
 
+// newNexus runs under u.mutex.
 func newNexus(u *unit, session *target.Session, designator control.Designator) *nexus {
 	n := &nexus{
 		unit:    u,
 		session: session,
 		id:      reservation.Nexus(session.InitiatorPort),
-		disk:    disk.Disk{Designator: designator, Size: u.store.Size(), MaxTransferLength: target.MaxTransferLength},
+		disk:    disk.Disk{Designator: designator, Size: u.getSizeLocked(), MaxTransferLength: target.MaxTransferLength},
+		layers:  u.layers,
 		closed:  make(chan struct{}),
 	}
+	n.disk.HasLayers = !u.settings.Standalone && n.disk.Size <= base.MaxLayeredUnitSize
 	n.backlog.decreased.L = &n.backlog.mutex
 	return n
 }
@@ -122,6 +128,12 @@ func (n *nexus) startTask(task *target.Task) error {
 
 // checkTask decodes task into n.request, and fails unless permission allows it.
 func (n *nexus) checkTask(task *target.Task, permission *permission) error {
+	if n.disk.IsLayerCommand(&task.CDB) {
+		if err := n.disk.DecodeLayerRequest(&n.request, &task.CDB, task.Data); err != nil {
+			return err
+		}
+		return n.checkLayerCommand(permission)
+	}
 	requiredAccess, err := disk.GetRequiredAccess(&task.CDB)
 	if err != nil {
 		return err
@@ -199,6 +211,7 @@ func (n *nexus) GetFlushReceipt() base.FlushReceipt {
 func (n *nexus) Close() {
 	n.discardHeldTasks(func(*target.Task) bool { return true })
 	n.reads.Wait()
+	n.layerCommands.Wait()
 	n.unit.mutex.Lock()
 	defer n.unit.mutex.Unlock()
 	delete(n.unit.nexuses, n.id)

@@ -31,8 +31,8 @@ func (u *unit) checkReadable(processID uint64, blocks base.DeviceRange) error {
 	switch {
 	case processID != u.processID:
 		return fmt.Errorf("%w: the unit has restarted", control.ErrOutOfOrder)
-	case blocks.IsEmpty() || (blocks.Start|blocks.End)%base.BlockSize != 0 || blocks.Length() > control.MaxReadSize || uint64(blocks.End) > u.store.Size():
-		return fmt.Errorf("bytes %d to %d are not whole blocks, at most %d bytes, below size %d", blocks.Start, blocks.End, control.MaxReadSize, u.store.Size())
+	case blocks.IsEmpty() || (blocks.Start|blocks.End)%base.BlockSize != 0 || blocks.Length() > control.MaxReadSize || uint64(blocks.End) > u.getSize():
+		return fmt.Errorf("bytes %d to %d are not whole blocks, at most %d bytes, below size %d", blocks.Start, blocks.End, control.MaxReadSize, u.getSize())
 	default:
 		return nil
 	}
@@ -56,7 +56,7 @@ func (u *unit) seekData(request control.SeekRequest) (base.DeviceOffset, error) 
 	if err := u.checkReadable(request.ProcessID, base.NewRange(request.Offset, base.BlockSize)); err != nil {
 		return 0, err
 	}
-	remaining := base.DeviceRange{Start: request.Offset, End: base.DeviceOffset(u.store.Size())}
+	remaining := base.DeviceRange{Start: request.Offset, End: base.DeviceOffset(u.getSize())}
 	for !remaining.IsEmpty() {
 		run, err := u.store.AllocationStatus(remaining)
 		if err != nil || run.IsAllocated {

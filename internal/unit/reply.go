@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
 
@@ -56,7 +57,11 @@ func (n *nexus) finishReply(r *reply) {
 // startBarrier reports whether r may be sent at once. Otherwise completeBarrier sends it.
 func (r *reply) startBarrier() bool {
 	if r.needsFlush {
-		return r.nexus.unit.volume.Flush(&r.barrier)
+		err := r.nexus.layers.WriteJournal()
+		if err == nil {
+			return r.nexus.unit.volume.Flush(&r.barrier)
+		}
+		r.result.Err = r.nexus.unit.convertStoreError(err, scsi.SenseWriteError)
 	}
 	return r.nexus.unit.volume.Confirm(&r.barrier)
 }

@@ -88,6 +88,7 @@ func (u *unit) endService(endRole func()) {
 	for _, n := range u.listNexuses() {
 		<-n.closed
 	}
+	u.closeLayers()
 }
 
 func (u *unit) setAssignment(assignment control.MirrorAssignment) {

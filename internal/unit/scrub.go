@@ -35,7 +35,7 @@ func (u *unit) finishScrub(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isFinished := uint64(offset) >= u.store.Size()
+		isFinished := uint64(offset) >= u.volume.GetSize()
 		u.mutex.Lock()
 		if u.state.ScrubOffset = offset; isFinished {
 			u.state.ScrubTime, u.state.ScrubOffset = time.Now(), 0

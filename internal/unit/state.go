@@ -48,6 +48,8 @@ type sharedState struct {
 	RestorePoints []control.RestorePoint `json:"restore_points,omitempty"`
 	// SkippedCounters lists flush counters that this copy of the data never issued.
 	SkippedCounters control.CounterGaps `json:"skipped_counters"`
+	// LayeredSize is the size of the unit, and so the offset of its layer area. It is 0 before cluster version 7.
+	LayeredSize uint64 `json:"layered_size,omitempty"`
 }
 
 // durableState is the content of the state file.

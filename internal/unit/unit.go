@@ -22,6 +22,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/layer"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -46,6 +47,7 @@ type unit struct {
 	watchdog            store.Watchdog
 	hasRefusedWrite     atomic.Bool    // For lack of space, since a status last found some.
 	isStopping          atomic.Bool    // See waitForSwitchover.
+	acceptsLayers       atomic.Bool    // Once sharedState.LayeredSize is committed.
 	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
@@ -65,6 +67,7 @@ type unit struct {
 	uncommitted    uncommittedWork
 	nexuses        map[reservation.Nexus]*nexus
 	isServing      bool
+	layers         layer.Volume // From beginServiceLocked to closeLayers.
 	assignment     control.MirrorAssignment
 	identityError  string // Why the latest Reconcile found another unit's data.
 	logCorruption  string // The result of store.GetLogCorruption.
@@ -94,6 +97,7 @@ func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.Simul
 	u.store, err = store.Open(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, "store"),
 		Size:       uint64(settings.Size),
+		ExtraSize:  layer.GetStoreSize(uint64(settings.Size)) - uint64(settings.Size),
 		Engine:     store.Engine(settings.StoreEngine),
 		SpaceLimit: uint64(settings.StoreSpaceLimit),
 		SpareRatio: settings.StoreSpareRatio,
@@ -145,7 +149,9 @@ func (u *unit) initialize(isNew bool) error {
 		Divergence:           u.state.Divergence,
 		UnprovenBlockPath:    filepath.Join(u.settings.DataDirectory, "unproven-blocks"),
 	})
-	if u.isServing = u.settings.Standalone; u.isServing {
+	u.updateMirroredSize(false)
+	if u.settings.Standalone {
+		u.beginServiceLocked(false)
 		u.volume.BecomePrimary(control.MirrorAssignment{})
 	}
 	return u.saveState()

@@ -90,6 +90,7 @@ type Landing struct {
 	InitiatorName string           `json:"initiator_name,omitempty"` // Owner of Key; empty if it was not registered.
 	Epoch         Epoch            `json:"epoch,omitempty"`
 	Range         base.DeviceRange `json:"range,omitzero"`
+	Handle        base.LayerHandle `json:"handle,omitempty"`      // The layer of a change. Range does not contain it.
 	DataPrefix    []byte           `json:"data_prefix,omitempty"` // The start of a write's data.
 }
 

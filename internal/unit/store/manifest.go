@@ -18,15 +18,17 @@ const (
 
 // manifest identifies the format of a directory. Its size is 0 until the engine's files are complete.
 type manifest struct {
-	Engine Engine `json:"engine"`
-	Size   uint64 `json:"size"`
+	Engine    Engine `json:"engine"`
+	Size      uint64 `json:"size"`
+	ExtraSize uint64 `json:"extra_size,omitempty"` // Since release 0.4.0.
 }
 
 // storedManifest is a manifest of any version. A flipped bit in a key of version 1 leaves that field absent.
 type storedManifest struct {
-	Version *int    `json:"version"` // Only in version 1.
-	Engine  Engine  `json:"engine"`
-	Size    *uint64 `json:"size"`
+	Version   *int    `json:"version"` // Only in version 1.
+	Engine    Engine  `json:"engine"`
+	Size      *uint64 `json:"size"`
+	ExtraSize uint64  `json:"extra_size"`
 }
 
 // tableFileNames has, for each engine, the file with an entry per block.
@@ -46,6 +48,8 @@ func loadManifest(options Options) (existing manifest, isCurrent bool, err error
 		err = fmt.Errorf("engine cannot change from %q to %q", existing.Engine, options.Engine)
 	case options.Size < existing.Size:
 		err = fmt.Errorf("size cannot shrink from %d to %d bytes", existing.Size, options.Size)
+	case options.ExtraSize < existing.ExtraSize:
+		err = fmt.Errorf("extra size cannot shrink from %d to %d bytes", existing.ExtraSize, options.ExtraSize)
 	case options.IsSizeFixed && existing.Size > 0 && options.Size > existing.Size:
 		err = fmt.Errorf("size cannot grow from %d to %d bytes in a cluster; change it back, and add a unit for more space", existing.Size, options.Size)
 	}
@@ -64,13 +68,13 @@ func readManifest(directory string) (manifest, int, error) {
 	case stored.Size == nil || *stored.Size%blockSize != 0 || tableFileNames[stored.Engine] == "" && stored.Engine != EngineRing:
 		return manifest{}, 0, fmt.Errorf("%s: %w: it has no valid size and engine", path, atomicfile.ErrCorrupt)
 	}
-	return manifest{stored.Engine, *stored.Size}, version, nil
+	return manifest{stored.Engine, *stored.Size, stored.ExtraSize}, version, nil
 }
 
 // deriveManifest describes the table in the directory. Its size is never 0, so the engine verifies its files and creates none.
 func deriveManifest(options Options) (manifest, error) {
 	if _, err := os.Stat(filepath.Join(options.Directory, ringFileName)); err == nil {
-		return manifest{EngineRing, options.Size}, nil // The checkpoint has the size, and refuses a smaller one.
+		return manifest{EngineRing, options.Size, 0}, nil // The checkpoint has the size, and refuses a smaller one.
 	}
 	for engine, name := range tableFileNames {
 		info, err := os.Stat(filepath.Join(options.Directory, name))
@@ -78,10 +82,12 @@ func deriveManifest(options Options) (manifest, error) {
 			continue
 		}
 		size := uint64(info.Size()-blockSize) / tableEntrySize * blockSize
-		if size-regionSize < options.Size { // The table covers whole regions.
-			size = min(size, options.Size)
+		for _, extraSize := range []uint64{options.ExtraSize, 0} {
+			if size-(options.Size+extraSize) < regionSize { // The table covers whole regions.
+				return manifest{engine, options.Size, extraSize}, nil
+			}
 		}
-		return manifest{engine, size}, nil
+		return manifest{engine, size, 0}, nil
 	}
 	return manifest{}, fmt.Errorf("%s is corrupt, and no engine's table is beside it", manifestFileName)
 }
@@ -94,7 +100,7 @@ func createManifest(options Options) error {
 			return errors.Join(fmt.Errorf("%s is missing, but file %s exists", manifestFileName, name), err)
 		}
 	}
-	options.Size = 0
+	options.Size, options.ExtraSize = 0, 0
 	return writeManifest(options)
 }
 
@@ -103,5 +109,5 @@ func writeManifest(options Options) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size}, 0o600)
+	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size, options.ExtraSize}, 0o600)
 }

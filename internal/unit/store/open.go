@@ -40,6 +40,8 @@ type Options struct {
 	// Size is the capacity in bytes, a multiple of base.BlockSize. It may grow
 	// from one Open to the next, but not shrink.
 	Size uint64
+	// ExtraSize is added to the capacity, also of an existing store whose Size is fixed. It may not shrink.
+	ExtraSize uint64
 	// IsSizeFixed makes Open refuse a Size above that of an existing store.
 	IsSizeFixed bool
 	Engine      Engine
@@ -76,12 +78,12 @@ func Open(options Options) (Store, error) {
 }
 
 func openDirectory(options Options) (Store, error) {
-	if options.Size == 0 || options.Size%blockSize != 0 || options.Size > MaxSize {
+	if options.Size == 0 || (options.Size|options.ExtraSize)%blockSize != 0 || options.Size > MaxSize {
 		return nil, fmt.Errorf("size %d is not a positive multiple of %d up to %d", options.Size, base.BlockSize, MaxSize)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.SimulatedDisk != nil {
-		return openRingStore(options, options.SimulatedDisk.IsEmpty())
+		return openRingStore(options.addExtraSize(), options.SimulatedDisk.IsEmpty())
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
@@ -97,8 +99,8 @@ func openDirectory(options Options) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := openEngine(options, existing.Size)
-	if err != nil || isCurrent && existing.Size == options.Size {
+	store, err := openEngine(options.addExtraSize(), existing.Size+existing.ExtraSize)
+	if err != nil || isCurrent && existing.Size == options.Size && existing.ExtraSize == options.ExtraSize {
 		return store, err
 	}
 	err = writeManifest(options)
@@ -107,6 +109,12 @@ func openDirectory(options Options) (Store, error) {
 		return store, nil
 	}
 	return nil, errors.Join(err, store.Close())
+}
+
+// addExtraSize returns the options of an engine, whose Size is the whole capacity.
+func (o Options) addExtraSize() Options {
+	o.Size, o.ExtraSize = o.Size+o.ExtraSize, 0
+	return o
 }
 
 func selectEngine(directory string) Engine {
