@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -41,6 +42,13 @@ var errUnsafeRepetition = fmt.Errorf("%w: its earlier attempt may have taken eff
 type Progress struct {
 	startedLength, releasedLength atomic.Int64
 	processIndex                  atomic.Uint64 // Of the first attempt.
+}
+
+// Mutation identifies the data of a write by its CRC-32C. A discard or a zeroing has no Checksum.
+type Mutation struct {
+	Offset, Length int64
+	Checksum       uint32
+	IsZeroing      bool
 }
 
 // processRecord lets a process use the claims of its predecessor in the retention directory.
@@ -140,6 +148,13 @@ func (n *inode) getModifiedRanges() *extentio.Map {
 func (n *inode) resolveRepetition(request *Request) error {
 	start, progress := base.FileOffset(request.Offset), request.Progress
 	submitted := request.getSubmittedRange()
+	if isOwn, err := n.hasOnlyOwnData(request); isTransient(err) {
+		return err
+	} else if isOwn { // It continues as a new request.
+		progress.releasedLength.Store(0)
+		progress.startedLength.Store(0)
+		return nil
+	}
 	released := submitted.Intersect(base.NewRange(start, uint64(progress.releasedLength.Load())))
 	started := submitted.Intersect(base.NewRange(start, uint64(progress.startedLength.Load())))
 	err := n.compareRange(request, released)
@@ -165,20 +180,60 @@ func (n *inode) resolveRepetition(request *Request) error {
 	return nil
 }
 
+// hasOnlyOwnData reports whether some of request.OwnMutations are intact, and the rest of its range has the data of request.
+func (n *inode) hasOnlyOwnData(request *Request) (bool, error) {
+	submitted := request.getSubmittedRange()
+	var intact extentio.Map
+	for _, mutation := range request.OwnMutations {
+		fileRange := base.NewRange(base.FileOffset(mutation.Offset), uint64(mutation.Length))
+		var err error
+		if mutation.IsZeroing {
+			err = n.compareRange(&Request{Operation: OperationWriteZeroes, requestState: requestState{file: request.file}}, fileRange.Intersect(submitted))
+		} else {
+			err = n.compareChecksum(request.file, fileRange, mutation.Checksum)
+		}
+		if err == nil {
+			intact.Insert(base.Extent{Range: fileRange, State: base.NoneData})
+		} else if !errors.Is(err, errUnsafeRepetition) {
+			return false, err
+		}
+	}
+	for gap, found := intact.FindGap(submitted); found && len(intact) > 0; gap, found = intact.FindGap(base.FileRange{Start: gap.End, End: submitted.End}) {
+		if err := n.compareRange(request, gap); err != nil {
+			return false, err
+		}
+	}
+	return len(intact) > 0, nil
+}
+
 // compareRange fails unless fileRange already has the contents that request would give it.
 func (n *inode) compareRange(request *Request, fileRange base.FileRange) error {
+	return n.scanRange(request.file, fileRange, func(part base.FileRange, actual []byte) bool {
+		if request.isZeroing() {
+			return bytes.Count(actual, []byte{0}) == len(actual)
+		}
+		return bytes.Equal(actual, request.getData(part))
+	})
+}
+
+func (n *inode) compareChecksum(file *File, fileRange base.FileRange, expected uint32) error {
+	var checksum uint32
+	return n.scanRange(file, fileRange, func(part base.FileRange, actual []byte) bool {
+		checksum = crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), actual)
+		return part.End < fileRange.End || checksum == expected
+	})
+}
+
+// scanRange reads fileRange through the server, and fails with errUnsafeRepetition at a part that is not expected.
+func (n *inode) scanRange(file *File, fileRange base.FileRange, isExpected func(part base.FileRange, actual []byte) bool) error {
 	buffer := make([]byte, min(fileRange.Length(), nfs.MaxIOSize))
 	for !fileRange.IsEmpty() {
 		part := fileRange.Intersect(base.NewRange(fileRange.Start, nfs.MaxIOSize))
-		actual, expected := buffer[:part.Length()], request.getData(part)
-		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, request.file.stateID, part.Start, actual)
+		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, file.stateID, part.Start, buffer[:part.Length()])
 		if err != nil {
 			return err
 		}
-		if request.isZeroing() {
-			expected = make([]byte, byteCount)
-		}
-		if !bytes.Equal(actual[:byteCount], expected) {
+		if !isExpected(part, buffer[:byteCount]) {
 			return errUnsafeRepetition
 		}
 		fileRange.Start = part.End

@@ -71,6 +71,8 @@ type Request struct {
 	// one with the same RetentionDirectory. It then replaces no later write, and fails with ErrOutcomeUnknown if it might.
 	// Later writes of the same host are protected only if they have a Progress too.
 	Progress *Progress
+	// OwnMutations are other requests of the same writer, which a repetition may replace.
+	OwnMutations []Mutation
 	// OnComplete is called exactly once, possibly before Submit returns. Calls
 	// for one File never overlap. It may call Submit, and must not block.
 	OnComplete func(request *Request, err error)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,9 +177,8 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	if err != nil {
 		return err
 	}
-	opened := a.record
-	opened.ImageID, opened.IsReadOnly, opened.HasRetentionProof = a.imageID, a.file.Load().IsReadOnly(), true
-	opened.Generation, opened.RequiresConsistentReads = new(a.file.Load().Generation()), request.options.RequireConsistentReads
+	opened := a.addOpenFacts(a.record)
+	opened.ImageID, opened.IsReadOnly, opened.RequiresConsistentReads = a.imageID, a.file.Load().IsReadOnly(), request.options.RequireConsistentReads
 	err = a.table.records.save(opened)
 	if err != nil {
 		return err
@@ -186,6 +186,13 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 	a.record = opened
 	a.startWatchingLocked()
 	return nil
+}
+
+// addOpenFacts returns record with what the open has created or learned. A record of an earlier release gets that at its first resumption.
+func (a *attachment) addOpenFacts(record attachmentRecord) attachmentRecord {
+	record.HasRetentionProof, record.HasResendTable = true, a.resendTable.Load() != nil
+	record.Generation = cmp.Or(record.Generation, new(a.file.Load().Generation()))
+	return record
 }
 
 func (a *attachment) isOfOtherHistoryLocked() bool {
@@ -196,6 +203,9 @@ func (a *attachment) isOfOtherHistoryLocked() bool {
 func (a *attachment) reopenLocked() error {
 	if a.record.HasLostWrites {
 		return fmt.Errorf("unsynced writes of pid %d to image %q were lost from the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
+	}
+	if _, err := os.Stat(a.table.records.getResendTablePath(a.key)); err != nil && a.record.HasResendTable {
+		return fmt.Errorf("the record of the writes that pid %d may resend to image %q is lost (%s); restart that guest", a.key.Peer.PID, a.key.Image, err.Error())
 	}
 	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
 	isUnattached := a.record.IsReadOnly && !a.record.RequiresConsistentReads // Otherwise a write must still revoke it.
@@ -217,8 +227,8 @@ func (a *attachment) reopenLocked() error {
 	if errors.Is(err, client.ErrDataLost) {
 		return fmt.Errorf("%w; restart the guest with pid %d", err, a.key.Peer.PID)
 	}
-	if err == nil && (!a.record.HasRetentionProof || a.record.Generation == nil) {
-		a.record.HasRetentionProof, a.record.Generation = true, new(a.file.Load().Generation())
+	if err == nil && a.addOpenFacts(a.record) != a.record {
+		a.record = a.addOpenFacts(a.record)
 		a.logFailure("cannot update an attachment record", a.table.records.save(a.record))
 	}
 	return err

@@ -62,6 +62,8 @@ type attachmentRecord struct {
 	IsEnding bool `json:"is_ending,omitempty"`
 	// HasLostWrites means that a retention log vanished or was damaged, perhaps with unsynced writes of this attachment.
 	HasLostWrites bool `json:"has_lost_writes,omitempty"`
+	// HasResendTable means that the runtime directory holds a resend.Table of this attachment, unless it has been deleted.
+	HasResendTable bool `json:"has_resend_table,omitempty"`
 	// HasRetentionProof means that the retention directory holds a log or a marker of this attachment, unless it has been deleted.
 	HasRetentionProof bool         `json:"has_retention_proof,omitempty"`
 	Access            guest.Access `json:"access,omitempty"`

@@ -37,7 +37,7 @@ func (g resendGuard) Submit(requests []*block.Request) {
 			recorded = append(recorded, source)
 			continue
 		}
-		entry, err := table.Add(g.sender, source)
+		entry, overwrites, err := table.Add(g.sender, source)
 		if err != nil {
 			source.Completer.Complete(g.convertError(err))
 			continue
@@ -49,7 +49,8 @@ func (g resendGuard) Submit(requests []*block.Request) {
 			block.GatherBuffers(*m.staging, source.Buffers)
 			m.Buffers = [][]byte{*m.staging}
 		}
-		g.getTask(&m.Request).operation.Progress = entry.GetProgress()
+		operation := &g.getTask(&m.Request).operation
+		operation.Progress, operation.OwnMutations = entry.GetProgress(), overwrites
 		recorded = append(recorded, &m.Request)
 	}
 	g.device.Submit(recorded)

@@ -3,6 +3,7 @@
 package resend
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -22,6 +23,8 @@ const (
 	slotCount = 16384
 	// maxUnreadReplyCount is how many later completions prove that a client without request identities has read a reply.
 	maxUnreadReplyCount = 1024
+	// maxOverwriteCount bounds Entry.overwrites. A repetition fails if it would replace a forgotten one.
+	maxOverwriteCount = 16
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -36,7 +39,8 @@ type key struct {
 
 // slot is the format of the file, in the host's byte order. A later release must read it, because guests outlive upgrades.
 type slot struct {
-	isUsed atomic.Uint64 // Set last, so a kill at any instruction leaves no partial slot.
+	// sequence orders the latest attempts, and is 0 in a free slot. It is set last, so a kill at any instruction leaves no partial slot.
+	sequence atomic.Uint64
 	key
 	progress client.Progress
 }
@@ -54,6 +58,8 @@ type Entry struct {
 	tag             uint64
 	pendingCount    int // The original and its repetitions.
 	completionIndex uint64
+	// overwrites are the guest's modifications of its range since, newest last.
+	overwrites []client.Mutation
 }
 
 // GetProgress returns the progress that all attempts share. It is valid until Table.Complete.
@@ -66,6 +72,7 @@ type Table struct {
 	entries         []*Entry
 	freeSlots       []*slot
 	completionCount uint64
+	lastSequence    uint64
 	isClosed        bool
 }
 
@@ -86,11 +93,16 @@ func Open(path string) (*Table, error) {
 	}
 	slots := unsafe.Slice((*slot)(unsafe.Pointer(&t.memory[0])), slotCount)
 	for index := range slots {
-		if s := &slots[index]; s.isUsed.Load() != 0 {
+		if s := &slots[index]; s.sequence.Load() != 0 {
 			t.entries = append(t.entries, &Entry{slot: s})
 		} else {
 			t.freeSlots = append(t.freeSlots, s)
 		}
+	}
+	slices.SortFunc(t.entries, func(a, b *Entry) int { return cmp.Compare(a.sequence.Load(), b.sequence.Load()) })
+	for index, e := range t.entries {
+		recordOverwrite(t.entries[:index], e.key)
+		t.lastSequence = e.sequence.Load()
 	}
 	return t, nil
 }
@@ -122,13 +134,24 @@ func newKey(request *block.Request) key {
 	return k
 }
 
+// recordOverwrite adds k to the overwrites of each of entries that it overlaps.
+func recordOverwrite(entries []*Entry, k key) {
+	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, IsZeroing: block.Operation(k.operation) != block.Write}
+	for _, e := range entries {
+		if k.identity == 0 && e.offset < k.offset+k.length && k.offset < e.offset+e.length {
+			e.overwrites = append(e.overwrites[max(0, len(e.overwrites)+1-maxOverwriteCount):], overwrite)
+		}
+	}
+}
+
 // Add returns the entry of the request that request repeats, or a new one. A match moves to connection, so it counts once.
-func (t *Table) Add(connection *Connection, request *block.Request) (*Entry, error) {
+// Without an identity a match may be a new request, so it may replace the guest's own overwrites.
+func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, overwrites []client.Mutation, _ error) {
 	k := newKey(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
-		return nil, os.ErrClosed
+		return nil, nil, os.ErrClosed
 	}
 	var entry *Entry
 	if k.identity == 0 || request.Flags&block.Resubmitted != 0 {
@@ -140,7 +163,7 @@ func (t *Table) Add(connection *Connection, request *block.Request) (*Entry, err
 		}
 	}
 	t.entries = slices.DeleteFunc(t.entries, func(e *Entry) bool {
-		isReplaced := entry == nil && (e.key == k || k.identity == 0 && e.offset < k.offset+k.length && k.offset < e.offset+e.length)
+		isReplaced := entry == nil && k.identity != 0 && e.key == k
 		isExpired := e.identity == 0 && t.completionCount-e.completionIndex > maxUnreadReplyCount
 		isTagReused := e.connection == connection && e.tag == request.Tag
 		return e != entry && (isReplaced || isExpired || isTagReused) && t.freeEntry(e)
@@ -148,22 +171,25 @@ func (t *Table) Add(connection *Connection, request *block.Request) (*Entry, err
 	if entry == nil {
 		s, err := t.allocateSlot()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		s.key, s.progress = k, client.Progress{}
-		s.isUsed.Store(1)
 		entry = &Entry{slot: s}
 		t.entries = append(t.entries, entry)
 	}
-	entry.connection, entry.tag = connection, request.Tag
+	overwrites = slices.Clone(entry.overwrites)
+	recordOverwrite(t.entries, k)
+	t.lastSequence++
+	entry.sequence.Store(t.lastSequence)
+	entry.connection, entry.tag, entry.overwrites = connection, request.Tag, nil
 	entry.pendingCount++
-	return entry, nil
+	return entry, overwrites, nil
 }
 
 // freeEntry frees the slot of e unless e is pending. The caller then removes e from t.entries.
 func (t *Table) freeEntry(e *Entry) (isFreed bool) {
 	if !e.isPending() {
-		e.isUsed.Store(0)
+		e.sequence.Store(0)
 		t.freeSlots = append(t.freeSlots, e.slot)
 	}
 	return !e.isPending()

@@ -15,7 +15,7 @@ func newWrite(tag uint64, offset int64, data string) *block.Request {
 
 // addAndComplete reports whether request got the progress of an earlier one.
 func addAndComplete(t *testing.T, table *Table, connection *Connection, request *block.Request) (isRepetition bool) {
-	entry, err := table.Add(connection, request)
+	entry, _, err := table.Add(connection, request)
 	require.NoError(t, err)
 	firstWord := (*uint64)(unsafe.Pointer(entry.GetProgress()))
 	isRepetition, *firstWord = *firstWord != 0, 1
@@ -46,7 +46,8 @@ func TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition(t *testing.T) {
 		"resent a second time":    {requests{original}, requests{original, original}, false},
 		"other data":              {requests{original}, requests{newWrite(1, 0, "edit")}, false},
 		"reused tag":              {requests{original, newWrite(1, 8, "data")}, requests{original}, false},
-		"overwritten":             {requests{original, newWrite(2, 0, "edit")}, requests{original}, false},
+		"overwritten":             {requests{original, newWrite(2, 0, "edit")}, requests{original}, true},
+		"sent twice":              {requests{original, newWrite(2, 0, "data")}, requests{original, newWrite(2, 0, "data")}, true},
 		"expired":                 {expiring, requests{original}, false},
 		"resubmitted":             {requests{identified}, requests{resubmitted}, true},
 		"identity of a new guest": {requests{identified}, requests{identified}, false},
