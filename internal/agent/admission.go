@@ -47,7 +47,7 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 	request.IsDeclared = request.IsDeclared || request.IsReadOnly && request.IsVhostUser && c.hasIncomingSocket()
 	var before guest.Image
 	g := guests.getGuest(c.peer)
-	if g.IsLoading() && (g.Phase != guest.Announced || request.IsReadOnly) && !request.IsDeclared {
+	if g.IsLoading() && (g.Phase != guest.Announced || request.IsReadOnly) && (!request.IsDeclared || request.IsVhostUser) {
 		if before, err = a.fetchImage(g.ID, !request.IsReadOnly); err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func applyVerdict(options client.OpenOptions, verdict guest.Verdict, g guest.Gue
 	isSaved := verdict == guest.OpenManagedSave || verdict == guest.OpenByRings
 	if !options.ReadOnly {
 		options.MayBeIncoming = g.ID != "" && (verdict == guest.OpenJoining || verdict == guest.OpenByRings)
-		options.RequireHandoff = options.RequireHandoff || request.IsVhostUser && (isSaved || verdict == guest.OpenJoining)
+		options.RequireHandoff = options.RequireHandoff && verdict != guest.OpenFresh || request.IsVhostUser && (isSaved || verdict == guest.OpenJoining)
 		options.RequireWritable = options.RequireWritable || isSaved || verdict == guest.OpenPermitted
 		options.Exclusive = isSaved && g.Start != guest.StartUnreported
 	}

@@ -309,11 +309,16 @@ func TestMigratedGuestGetsItsFirstVhostUserDisk(t *testing.T) {
 		socketPath: s.Agents[0].NBDSocket, format: "raw,read-only=on", exportName: imageName + "//readonly",
 		arguments: append([]string{"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory"}, incomingArguments...),
 	})
-	for index, flags := range [][]string{{"--read-only"}, nil} {
-		id := fmt.Sprint("plugged", index)
+	plugDisk := func(id string, flags ...string) error {
 		guest.executeMonitorCommand(fmt.Sprintf("chardev-add socket,id=%s,path=%s", id, attachVhostSocket(s.Cluster, s.Agents[0], flags...)))
-		guest.execute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": id})
+		return guest.tryExecute("device_add", map[string]any{"driver": "vhost-user-blk-pci", "chardev": id}, nil)
 	}
+	require.NoError(t, plugDisk("readonly", "--read-only"))
+	if plugDisk("undeclared") == nil {
+		t.Fatal("a writable disk is admitted, although QEMU may still load a save without rings")
+	}
+	s.waitForLog(0, "agent attach --incoming")
+	require.NoError(t, plugDisk("declared", "--incoming"))
 }
 
 func TestOutdatedVhostUserGuestStaysRefusedWithoutItsStopFile(t *testing.T) {

@@ -72,6 +72,8 @@ const (
 func (g Guest) Decide(request Request, image Image) (Verdict, error) {
 	disk := newDisk(request, image).GuestDisk
 	switch {
+	case request.IsDeclared && request.IsVhostUser && g.Phase == Undetermined && disk.IsWritable && !image.HasHadGuest && !image.HasLiveMember:
+		return OpenFresh, nil // No guest could have left a handoff, so it admits only new rings.
 	case request.IsDeclared:
 		return OpenDeclared, nil
 	case !g.IsLoading():
@@ -95,10 +97,8 @@ func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image)
 		return 0, fmt.Errorf("image %q is in use; give both QEMUs of a migration the same -uuid, or use the export name %q", disk.Name, disk.Name+"//incoming")
 	case mayMigrate && image.HasLiveMember:
 		return OpenJoining, nil
-	case isUnused && g.Phase == Migrating && !request.IsVhostUser:
-		return OpenFresh, nil // The target of a storage migration, beside a disk that has a source.
-	case isUnused && mayMigrate && request.IsVhostUser && !request.HasVhostDevice:
-		return OpenFresh, nil // A hot-plugged disk, which admits only new rings.
+	case isUnused && g.Phase == Migrating && !(request.IsVhostUser && request.HasVhostDevice):
+		return OpenFresh, nil // Beside a disk that has a source: the target of a storage migration, or a hot-plugged disk.
 	case image.IsRestoreAllowed:
 		return OpenPermitted, nil
 	case image.HasLiveMember && hasEvidence && (!request.IsVhostUser || g.Start != StartUnreported):
@@ -159,7 +159,7 @@ func newRefusal(disk base.GuestDisk, image Image, cause string) error {
 		exportName = disk.Name + "//readonlyincoming"
 	}
 	return fmt.Errorf("image %q %s; boot the guest afresh or, if its memory matches the disks, run %s; "+
-		"a live or storage migration can use the export name %q", disk.Name, cause, command, exportName)
+		"a migration or a hot plug can use the export name %q, or the socket of 'fencefs agent attach --incoming'", disk.Name, cause, command, exportName)
 }
 
 // Admit follows the open of a disk on the ground of verdict. It decides again, because the image may have changed before that open.

@@ -101,6 +101,7 @@ func TestDecide(t *testing.T) {
 		"second storage migration":           {undetermined, nbdRoot, newImage(rootDisk), 0, `"root//incoming"`},
 		"recreated image":                    {undetermined, nbdRoot, newImage(rootDisk, setUnused, replaceFile, setRecord(rootDisk)), 0, "replaced"},
 		"shared disk is now an image":        {undetermined, nbdShared, newImage(rootDisk, setUnused, setRecord(sharedDisk)), 0, "replaced"},
+		"plugged vhost-user image":           {undetermined, Request{Name: "root", IsVhostUser: true}, newImage(rootDisk, setUnused), 0, "attach --incoming"},
 		"unused vhost-user image":            {undetermined, vhostRoot, newImage(rootDisk, setUnused), 0, "no live source"},
 		"second disk has no source":          {newGuestIn(Migrating), nbdRoot, newImage(rootDisk), 0, "no live source"},
 
@@ -191,7 +192,7 @@ func TestPendingDiskFollowsTheWritableOne(t *testing.T) {
 }
 
 func TestUnusedImageIsNoDiskOfSavedMemory(t *testing.T) {
-	pending, _, err := newGuestIn(Undetermined).Admit(Request{Name: "data", IsVhostUser: true}, OpenFresh, newImage(baseDisk, setUnused))
+	pending, _, err := newGuestIn(Undetermined).Admit(Request{Name: "data", IsVhostUser: true, IsDeclared: true}, OpenFresh, newImage(baseDisk, setUnused))
 	require.NoError(t, err)
 	if _, _, err := pending.Admit(vhostRoot, OpenByRings, newImage(rootDisk, setHandoff)); err == nil || !strings.Contains(err.Error(), "allow-restore data") {
 		t.Errorf("saved memory with an unused image has error %v", err)
