@@ -27,7 +27,9 @@ const (
 	DomainStarted DomainEvent = "started"
 	// DomainReconnected means that libvirt has restarted beside the running domain.
 	DomainReconnected DomainEvent = "reconnect"
-	DomainReleased    DomainEvent = "release"
+	// DomainSaved means that QEMU has ended after a save to any path. The hook reports no other "stopped".
+	DomainSaved    DomainEvent = "stopped"
+	DomainReleased DomainEvent = "release"
 )
 
 // PrecedesLaunch reports whether libvirt is about to run the domain's QEMU.

@@ -184,8 +184,10 @@ func (t *guestTable) applyDomainEvent(report DomainReport) error {
 		domain.Announcement = guest.StartRestore
 	case DomainStarting:
 		domain = domain.BeginStart(report.SaveDigest)
-	case DomainReleased:
+	case DomainSaved:
 		domain = domain.Release(ended.Guest, ended.InitialDigest, report.SaveDigest)
+	case DomainReleased:
+		domain = domain.Release(ended.Guest, nil, report.SaveDigest)
 	case DomainStarted, DomainReconnected:
 		p, err := identifyProgram(report.PID)
 		if err != nil || p.uuid != report.UUID {

@@ -89,6 +89,12 @@ func TestLibvirtStartsOnlyTheRecordedManagedSave(t *testing.T) {
 	copyFile(t, newer, h.getManagedSavePath())
 	s.startDomain(h)
 
+	t.Log("a save that appears while the domain runs is not taken for that run's")
+	copyFile(t, older, h.getManagedSavePath())
+	h.runVirsh("destroy", "vm")
+	s.requireRefusedStart(h, refusedSaveMessage)
+	s.startDomain(h, "--force-boot")
+
 	t.Log("a managed save that has outlasted another run of the domain is not taken for that run's")
 	h.runVirsh("managedsave", "vm")
 	s.second.runVirsh("create", domainPath)

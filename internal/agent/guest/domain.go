@@ -36,7 +36,8 @@ func (d Domain) BeginStart(loadedDigest string) Domain {
 func (d Domain) EndStart() Domain { return Domain{ManagedSave: d.ManagedSave} }
 
 // Release follows the end of the domain's QEMU. digest identifies the domain's managed save, and is empty if it has none.
-// initialDigest is what digest was while ended was running, or nil if that is unknown: libvirt keeps a managed save across other runs.
+// initialDigest is what digest was while ended was running, because libvirt keeps a managed save across other runs.
+// It is nil if that is unknown, or unless libvirt has saved ended.
 func (d Domain) Release(ended Guest, initialDigest *string, digest string) Domain {
 	switch {
 	case digest == "":

@@ -22,15 +22,15 @@ import (
 // shortTimeout is for the events that must not delay libvirt. The domain's next start, or a reboot, also removes the sockets of a missed release.
 const shortTimeout = 3 * time.Second
 
-// pidDirectory has the pid of a running domain's QEMU as NAME.pid.
-const pidDirectory = "/run/libvirt/qemu"
+// stateDirectory has the pid of a running domain's QEMU as NAME.pid, and libvirt's state as NAME.xml.
+const stateDirectory = "/run/libvirt/qemu"
 
 // RunHook reports operation on the domain whose XML is input to each of agents that the domain uses.
 // After an error the package's script makes libvirt refuse a start, and never end a running guest.
 func RunHook(ctx context.Context, agents []config.Agent, operation string, input io.Reader) error {
 	text, err := io.ReadAll(input)
 	event := agent.DomainEvent(operation)
-	if err != nil || !event.PrecedesLaunch() && !event.IsRunning() && event != agent.DomainReleased {
+	if err != nil || !event.PrecedesLaunch() && !event.IsRunning() && event != agent.DomainSaved && event != agent.DomainReleased {
 		return err
 	}
 	// A machine may keep the configuration of a former agent. Only one agent can listen on a socket.
@@ -57,7 +57,10 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 		return nil
 	}
 	report, err := newReport(event, text, directory)
-	if !usesAgent || event == agent.DomainReconnected || event == agent.DomainReleased && report.SaveDigest == "" {
+	if event == agent.DomainSaved && report.SaveDigest == "" {
+		return nil
+	}
+	if !usesAgent || event == agent.DomainReconnected || event == agent.DomainReleased {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, shortTimeout)
 		defer cancel()
@@ -79,10 +82,10 @@ func newReport(event agent.DomainEvent, text []byte, directory agent.SocketDirec
 	case event == agent.DomainStarting:
 		report.SaveDigest = findLoadedDigest(d.UUID)
 		report.Sockets, err = listSockets(d, directory)
-	case event == agent.DomainReleased:
+	case event == agent.DomainReleased, event == agent.DomainSaved && isSaving(d):
 		report.SaveDigest, _ = findManagedDigest(d) // An unreadable save is not recorded.
 	case event.IsRunning():
-		pid, readErr := os.ReadFile(filepath.Join(pidDirectory, d.Name+".pid"))
+		pid, readErr := os.ReadFile(filepath.Join(stateDirectory, d.Name+".pid"))
 		report.PID, _ = strconv.Atoi(strings.TrimSpace(string(pid))) // The agent checks it.
 		report.SaveDigest, err = findManagedDigest(d)
 		err = errors.Join(err, readErr)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -63,6 +64,17 @@ func findManagedDigest(d domain) (string, error) {
 		return "", nil
 	}
 	return digest, err
+}
+
+// isSaving reports whether libvirt's current job on d is a save. The state file outlasts QEMU until the hook "stopped" has returned.
+func isSaving(d domain) bool {
+	var state struct {
+		Job struct {
+			Name string `xml:"async,attr"`
+		} `xml:"job"`
+	}
+	text, err := os.ReadFile(filepath.Join(stateDirectory, d.Name+".xml"))
+	return err == nil && xml.Unmarshal(text, &state) == nil && state.Job.Name == "save"
 }
 
 // findLoadedDigest returns the digest of the save from which the domain is being restored, or "". Several saves give a value that equals no digest.
