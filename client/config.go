@@ -60,6 +60,8 @@ type Config struct {
 	//
 	// It may be called concurrently, before Dial returns, and during any request.
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
+	// GetOwnerActivity, unless nil, answers File.QuerySources for such a user. It may be called like IsOwnerLive.
+	GetOwnerActivity func(imageID uint64, owner string) Activity
 	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
 	DialServer, DialUnit DialFunc
 	// Logger receives failovers, fences and fallbacks. The default discards them.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -23,16 +24,33 @@ func (f *File) FetchDiskProperties(ctx context.Context) (DiskProperties, error) 
 	return DiskProperties{HasHashedSerial: result.HasHashedSerial}, newPathError("fetch disk properties", f.name, err)
 }
 
-// WaitForSourceEnd precedes a destination's modification that would destroy the image if its source still used it.
-// If that is still attached after 5 s, it fails with ErrNoHandoff, and the File is revoked unless it has taken the image.
-// It does nothing for a File without a source, and before cluster version 7.
-func (f *File) WaitForSourceEnd(ctx context.Context) error {
-	if !f.HasAttachment() {
-		return nil
+type (
+	// Source is a user of a file from which a migration's destination may get its guest.
+	Source = base.Source
+	// Activity is the result of Config.GetOwnerActivity.
+	Activity = base.Activity
+)
+
+// QuerySources returns those of earlier, in their order, that have not ended. Without earlier, it finds the older members of an
+// image, or the other users of an ordinary file that have guestID or are silent. It finds none before cluster version 7.
+func (f *File) QuerySources(ctx context.Context, guestID string, earlier []Source) (sources []Source, err error) {
+	arguments := companion.SourcesArguments{File: f.ID(), Owner: []byte(f.owner), GuestId: []byte(guestID)}
+	for _, source := range earlier {
+		arguments.Ids = append(arguments.Ids, companion.EncodeSourceID(source.SourceID))
 	}
-	err := f.callForAttachment(ctx, func(server companion.Client, reference companion.AttachmentReference) error {
-		return server.WaitForSourceEnd(ctx, reference)
+	err = f.inode.client.callServer(ctx, func(session *nfsclient.Session) (err error) {
+		arguments.Client = uint64(session.ClientID)
+		sources, err = session.Companion.QuerySources(ctx, arguments)
+		return err
 	})
-	f.updateDestinationRole(err, false)
-	return newPathError("wait for source end", f.name, err)
+	return sources, newPathError("query sources", f.name, err)
+}
+
+func (s serverEvents) QueryActivity(ctx context.Context, id base.FileID, owner string) (activity Activity, err error) {
+	if getActivity := s.client.config.GetOwnerActivity; getActivity != nil {
+		activity = getActivity(uint64(id), owner)
+	}
+	usage, err := s.client.getUsage(ctx, id, owner)
+	activity.HasEnded = usage != companion.USAGE_LIVE
+	return activity, err
 }

@@ -69,6 +69,9 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 	file := a.file.Load()
 	image.HasLiveMember = file.IsDestination() || file.HasAttachment() && file.IsReadOnly() || image.IsShared && before.HasLiveMember
 	image.HasHadGuest, image.Fingerprint, image.IsRestoreAllowed = before.HasHadGuest, fingerprint, verdict == guest.OpenPermitted
+	if err == nil {
+		err = a.startWatchLocked(g)
+	}
 	if err == nil && image.IsRestoreAllowed {
 		err = file.UseRestorePermission(a.table.ctx)
 	}

@@ -53,7 +53,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	server := newServer(ctx, attachments, limits, node.Logger)
 	sockets, err := server.listen(settings, node)
 	if err == nil {
-		clientConfig.IsOwnerLive = attachments.isOwnerLive
+		clientConfig.IsOwnerLive, clientConfig.GetOwnerActivity = attachments.isOwnerLive, attachments.getOwnerActivity
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {

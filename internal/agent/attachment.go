@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -46,6 +47,8 @@ type attachment struct {
 	isBarred    atomic.Bool                  // A request was refused permanently, and no write has succeeded since.
 	access      atomic.Uint32                // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
+	incarnation uint64      // Of counters.
+	isUnflushed atomic.Bool // The last NBD request was no flush.
 	pending     pendingRequests
 	faultLog    rate.Sometimes
 	fetchedSize atomic.Pointer[int64]
@@ -68,7 +71,7 @@ type attachment struct {
 }
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
-	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, faultLog: rate.Sometimes{Interval: errorLogInterval}}
+	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, incarnation: rand.Uint64() | 1, faultLog: rate.Sometimes{Interval: errorLogInterval}}
 	a.access.Store(uint32(record.Access))
 	if record.IsEnding {
 		a.phase = phaseEnding
@@ -333,6 +336,7 @@ func (a *attachment) endLocked() {
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
 		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
 	}
+	a.logFailure("cannot remove the record of a source", t.records.watches.remove(a.key.getStoreKey()))
 	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getResendTablePath(a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })

@@ -151,10 +151,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	}
 	c.opened.drainHalfClosedConnections(c)
 	device := nbdDevice{newResendGuard(newDevice(c.opened, c.server.guests.newWriteObserver(c.peer)), c), c, c.opened.fetchProperties(ctx)}
-	if c.mayBeMirrorTarget() {
-		return newMirrorGuard(ctx, device), nil
-	}
-	return device, nil
+	return newMirrorGuard(ctx, device)
 }
 
 func (c *connection) parseName(name string) (attachmentKey, error) {

@@ -121,7 +121,7 @@ func (d *device) checkDependentRequests(requests []*block.Request) (isAdmitted b
 
 func (d *device) Submit(requests []*block.Request) {
 	if d.attachment.getAccess() == guest.Refused || d.mayBeDependent.Load() && !d.checkDependentRequests(requests) {
-		failRequests(requests)
+		failRequests(requests, syscall.EIO)
 		return
 	}
 	batch, now := make([]*client.Request, 0, batchCapacity), time.Now()

@@ -3,7 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,48 +14,74 @@ import (
 	"github.com/fencefs/fencefs/internal/agent/blockjob"
 	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// A block job whose target is its own source erases the image: it zeroes the target, and then copies those zeros.
-// So a modification that looks like the start of a job is refused while a possible source of that job is attached.
-
-// reorderTimeout is how long the copy of the disk's start may follow that of a later part, which the job sends concurrently.
-const reorderTimeout = time.Second
+const sourcePollInterval = 50 * time.Millisecond
 
 var errSecondConnection = errors.New("the same QEMU has another connection to the image")
 
 type guardState int32
 
 const (
-	guardArmed      guardState = iota // No modification is held.
-	guardInspecting                   // Modifications are held.
+	guardArmed      guardState = iota // No request is held.
+	guardInspecting                   // Requests are held.
 	guardPassed
 	guardRefused // It is final, because QEMU ignores a failed discard, and keeps the qcow2 tables that the job has cleared.
 )
 
-// mirrorGuard is the device of a QEMU's connection that could be the target of such a job.
+// mirrorGuard is the device of a QEMU's connection that could be the target of a block job that reads the same image.
+// It holds the first modifications, and carries out the decisions of package blockjob.
 type mirrorGuard struct {
 	nbdDevice
 	ctx context.Context // Ends with the agent.
 
-	mutex       sync.Mutex
-	state       atomic.Int32 // A guardState. It changes under mutex.
-	held        []*block.Request
-	passedCount int // Of modifications. It changes only at the end of an inspection.
+	mutex sync.Mutex
+	state atomic.Int32 // A guardState. It changes under mutex.
+	held  []*block.Request
+
+	// Used only by inspectHeldRequests.
+	watch       watchRecord
+	passedCount int
 }
 
-func newMirrorGuard(ctx context.Context, device nbdDevice) *mirrorGuard {
-	g, c := &mirrorGuard{nbdDevice: device, ctx: ctx}, device.connection
-	if c.server.guests.getGuest(c.peer).Phase == guest.Running && !g.file.IsDestination() && !c.opened.hasOtherOpenConnection(c) {
-		g.passedCount = 1 // An earlier agent may have passed only the allocation that precedes a job's start.
+// watchRecord exists while an attachment has a source, and has not shown that its guest runs.
+type watchRecord struct {
+	attachmentKey
+	blockjob.Watch
+}
+
+// startWatchLocked samples the sources of an NBD disk of a system QEMU, before the reply to its first open.
+func (a *attachment) startWatchLocked(g guest.Guest) error {
+	file := a.file.Load()
+	if a.disk != nil || !file.IsDestination() && (a.resendTable.Load() == nil || !g.IsLoading()) {
+		return nil
 	}
-	return g
+	sources, err := file.QuerySources(a.table.ctx, g.ID, nil)
+	if len(sources) == 0 {
+		return err
+	}
+	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: g.IsLoading() && g.Phase != guest.Restoring}})
 }
 
-// mayBeMirrorTarget reports whether the image of c may have another user that a block job could read it through.
-func (c *connection) mayBeMirrorTarget() bool {
-	return c.peer.isSystemQEMU && (c.peer.channel != guest.ChannelNone || c.opened.file.Load().IsDestination() || c.opened.hasOtherOpenConnection(c))
+// newMirrorGuard returns device itself unless a block job could read its image through another user.
+func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
+	c, g := device.connection, &mirrorGuard{nbdDevice: device, ctx: ctx}
+	var err error
+	if g.watch, err = c.opened.table.records.watches.load(c.opened.key.getStoreKey()); !errors.Is(err, fs.ErrNotExist) {
+		return g, err
+	}
+	if c.peer.isSystemQEMU && g.hasSecondConnection() {
+		return g, nil
+	}
+	return device, nil
+}
+
+func (g *mirrorGuard) hasSecondConnection() bool {
+	return slices.ContainsFunc(g.attachment.listPeerAttachments(), func(other *attachment) bool {
+		return other.imageID == g.attachment.imageID && !RoleReadOnly.isDeclaredBy(other.key.Tag) && other.hasOtherOpenConnection(g.connection)
+	})
 }
 
 func (g *mirrorGuard) getState() guardState { return guardState(g.state.Load()) }
@@ -72,12 +98,12 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 	var admitted []*block.Request
 	for _, request := range requests {
 		switch state := g.getState(); {
-		case state == guardPassed || !isModifying(request):
-			admitted = append(admitted, request)
-		case state == guardRefused:
+		case state == guardRefused && isModifying(request):
 			request.Completer.Complete(syscall.EPERM)
-		default:
+		case state < guardPassed && (isModifying(request) || blockjob.IsActivation(request)):
 			g.held = append(g.held, request)
+		default:
+			admitted = append(admitted, request)
 		}
 	}
 	if len(g.held) > 0 && g.getState() == guardArmed {
@@ -88,33 +114,36 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 }
 
 func (g *mirrorGuard) inspectHeldRequests() {
+	g.mutex.Lock()
+	inspected := slices.Clone(g.held)
+	g.mutex.Unlock()
 	inspector := blockjob.NewInspector(g.readImage)
-	if g.passedCount == 0 && inspector.MayOvertakeJobStart(g.listHeldRequests()[0]) {
-		wait.Sleep(g.ctx, reorderTimeout)
-	}
 	var refusal error
-	inspected := g.listHeldRequests()
-	if g.passedCount < inspector.GetWindowSize() && slices.ContainsFunc(inspected, inspector.IsJobStart) {
-		refusal = g.checkNoSource()
+	if blockjob.IsActivation(inspected[0]) {
+		inspected, refusal = inspected[:1], g.recordActivation(inspector)
+	} else {
+		risk := inspector.Classify(inspected)
+		refusal = g.checkSources(risk, inspector.IsQCOW2())
+		if risk != blockjob.RiskCopy || len(g.watch.AtOpen) == 0 && !g.hasSecondConnection() {
+			g.passedCount += len(inspected)
+		}
 	}
 	if g.ctx.Err() != nil {
 		return // The client repeats its requests to the next agent.
 	}
+	if refusal != nil {
+		g.recordRefusal(refusal)
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	switch g.passedCount += len(inspected); {
-	case refusal != nil:
-		g.attachment.logFailure("refused a block job whose target is the image of its source; migrate or copy without this disk", refusal)
-		for _, request := range g.held {
-			request.Completer.Complete(syscall.EPERM)
-		}
-		g.setState(guardRefused)
-	case !g.connection.canReceiveReplies(): // The source may have been killed together with its destination.
-		failRequests(g.held)
+	switch {
+	case refusal != nil, !g.connection.canReceiveReplies(): // The source may have been killed together with its destination.
+		failRequests(g.held, syscall.EPERM)
 		g.setState(guardRefused)
 	case g.passedCount >= inspector.GetWindowSize():
 		g.nbdDevice.Submit(g.held)
 		g.setState(guardPassed)
+		g.attachment.logFailure("cannot remove the record of a source", g.attachment.table.records.watches.remove(g.attachment.key.getStoreKey()))
 	default:
 		g.nbdDevice.Submit(inspected)
 		if g.held = g.held[len(inspected):]; len(g.held) > 0 {
@@ -126,12 +155,6 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	g.held = nil
 }
 
-func (g *mirrorGuard) listHeldRequests() []*block.Request {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return slices.Clone(g.held)
-}
-
 // readImage returns nil for a range that cannot be read, which a job could not have copied either.
 func (g *mirrorGuard) readImage(offset, length int64) []byte {
 	data := make([]byte, length)
@@ -141,18 +164,64 @@ func (g *mirrorGuard) readImage(offset, length int64) []byte {
 	return data
 }
 
-func (g *mirrorGuard) checkNoSource() error {
-	if g.attachment.hasOtherOpenConnection(g.connection) {
-		return errSecondConnection
+func (g *mirrorGuard) querySources() ([]client.Source, error) {
+	if len(g.watch.AtOpen) == 0 {
+		return nil, nil
 	}
-	destination := g.file
-	for _, other := range g.attachment.listPeerAttachments() { // The servers know no source of a shared image.
-		if file := other.file.Load(); !g.file.HasAttachment() && file != nil && file.IsDestination() {
-			destination = file
+	sources, err := g.file.QuerySources(g.ctx, g.connection.peer.uuid, g.watch.AtOpen)
+	if err == nil && len(sources) == 0 {
+		g.watch.AtOpen = nil
+	}
+	return sources, err
+}
+
+func (g *mirrorGuard) recordActivation(inspector blockjob.Inspector) (err error) {
+	if !inspector.IsQCOW2() || len(g.watch.AtOpen) == 0 {
+		return nil
+	}
+	if g.watch.AtActivation, err = g.querySources(); err != nil {
+		return err
+	}
+	return g.attachment.table.records.watches.save(g.watch)
+}
+
+// checkSources returns nil once modifications with the given risk may proceed. For qcow2 it asks again
+// once no source can write, because one that allocates a cluster meanwhile outdates the destination's tables.
+func (g *mirrorGuard) checkSources(risk blockjob.Risk, isQCOW2 bool) error {
+	if risk == blockjob.RiskErasure && g.hasSecondConnection() {
+		return errSecondConnection
+	} else if risk != blockjob.RiskErasure && g.passedCount > 0 {
+		return nil
+	}
+	mustTake := isQCOW2 && g.passedCount == 0
+	atArrival, err := g.querySources()
+	for current := atArrival; err == nil && len(current) > 0 && g.connection.canReceiveReplies(); current, err = g.querySources() {
+		switch err := g.watch.Check(atArrival, current); {
+		case err != nil:
+			return err
+		case blockjob.MustWait(risk, isQCOW2, atArrival):
+			g.attachment.faultLog.Do(func() {
+				g.attachment.logFailure("a write that a block job could have sent waits", errors.New("end the migration's source or, if it copies this disk, its destination"))
+			})
+			wait.Sleep(g.ctx, sourcePollInterval)
+		case !mustTake:
+			return nil
+		default:
+			if err, mustTake = g.file.TakeOver(g.ctx), false; err != nil {
+				return err
+			}
 		}
 	}
-	if err := destination.WaitForSourceEnd(g.ctx); err != nil {
-		return fmt.Errorf("the migration's source is still attached: %w", err)
+	return err
+}
+
+// recordRefusal makes the refusal of a destination outlast its source, its connection and this agent.
+func (g *mirrorGuard) recordRefusal(cause error) {
+	a := g.attachment
+	a.logFailure("refused a block job whose target is the image of its source; migrate or copy without this disk", cause)
+	if len(g.watch.AtOpen) > 0 {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.setAccessLocked(g.connection.peer, guest.Refused)
 	}
-	return nil
 }

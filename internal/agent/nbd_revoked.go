@@ -18,11 +18,7 @@ func (revokedDevice) GetProperties() block.Properties {
 	return block.Properties{Size: revokedDeviceSize}
 }
 
-func (revokedDevice) Submit(requests []*block.Request) {
-	for _, request := range requests {
-		request.Completer.Complete(syscall.EPERM)
-	}
-}
+func (revokedDevice) Submit(requests []*block.Request) { failRequests(requests, syscall.EPERM) }
 
 func (revokedDevice) ListRegions(context.Context, int64, int64) ([]nbd.Region, nbd.Errno) {
 	return nil, nbd.ConvertErrno(syscall.EPERM)

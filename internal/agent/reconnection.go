@@ -33,9 +33,12 @@ func (d nbdDevice) HandleDrained() { d.connection.finishDrain() }
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()
 	defer d.attachment.submitMutex.Unlock()
+	if len(requests) > 0 {
+		d.attachment.isUnflushed.Store(requests[len(requests)-1].Operation != block.Flush)
+	}
 	switch c := d.connection; {
 	case c.hasSibling.Load() && !c.canReceiveReplies():
-		failRequests(requests)
+		failRequests(requests, syscall.EIO)
 	case c.hasSibling.Load():
 		requests = c.failOverwrittenRequests(requests) // A failed request overwrites nothing.
 		for _, sibling := range *d.attachment.connectionSnapshot.Load() {
@@ -78,9 +81,9 @@ func (c *connection) failOverwrittenRequests(requests []*block.Request) (remaini
 	return remaining
 }
 
-func failRequests(requests []*block.Request) {
+func failRequests(requests []*block.Request, errno syscall.Errno) {
 	for _, request := range requests {
-		request.Completer.Complete(syscall.EIO)
+		request.Completer.Complete(errno)
 	}
 }
 

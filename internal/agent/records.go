@@ -94,6 +94,7 @@ func (r attachmentRecord) convertFlags() attachmentRecord {
 type attachmentRecords struct {
 	store[attachmentRecord]
 	staleClients     store[staleClientRecord]
+	watches          store[watchRecord] // In memory, since a migration's downtime includes it.
 	runtimeDirectory string
 }
 
@@ -101,6 +102,7 @@ func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentReco
 	return attachmentRecords{
 		store:            store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")},
 		staleClients:     store[staleClientRecord]{filepath.Join(dataDirectory, "stale-clients")},
+		watches:          store[watchRecord]{filepath.Join(runtimeDirectory, "sources")},
 		runtimeDirectory: runtimeDirectory,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/agent/guest"
@@ -75,7 +76,7 @@ func (b *vhostBackend) MustCompleteInOrder() bool {
 
 func (b *vhostBackend) Submit(requests []*block.Request) {
 	if b.isOutdated {
-		failRequests(requests)
+		failRequests(requests, syscall.EIO)
 		return
 	}
 	b.resendGuard.Submit(requests)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"syscall"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
@@ -25,7 +26,7 @@ func (a *attachment) isLostBy(err error) bool {
 type failedDisk struct{}
 
 func (failedDisk) GetProperties() block.Properties                    { return block.Properties{} }
-func (failedDisk) Submit(requests []*block.Request)                   { failRequests(requests) }
+func (failedDisk) Submit(requests []*block.Request)                   { failRequests(requests, syscall.EIO) }
 func (failedDisk) PrepareStart() error                                { return nil }
 func (failedDisk) HandleStart(vhostuser.Fingerprint) error            { return nil }
 func (failedDisk) HandleStop(vhostuser.StopKind, vhostuser.RingState) {}

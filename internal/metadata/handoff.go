@@ -12,9 +12,6 @@ import (
 // CauseNoHandoff is the cause of a RefuseDestination.
 const CauseNoHandoff RevocationCause = "source not ready for a handoff"
 
-// CauseMirror is the cause of a RefuseDestination with IsMirrorTarget.
-const CauseMirror RevocationCause = "block job onto its own source"
-
 // ErrNoHandoff refuses a destination whose guest may have left writes or requests behind, or still runs elsewhere.
 var ErrNoHandoff = errors.New("no handoff")
 
@@ -160,17 +157,12 @@ func (c StartDestination) apply(s *State) (None, error) {
 type RefuseDestination struct {
 	File       base.FileID
 	Attachment base.AttachmentID
-	// IsMirrorTarget selects the cause of the event.
-	IsMirrorTarget bool `since:"7"`
 }
 
 func (c RefuseDestination) apply(s *State) (None, error) {
-	ownership, cause := s.GetOwnership(c.File), CauseNoHandoff
-	if c.IsMirrorTarget {
-		cause = CauseMirror
-	}
+	ownership := s.GetOwnership(c.File)
 	if ownership.GetRole(c.Attachment) == RoleDestination {
-		ownership.revoke(cause, false, func(attachment Attachment) bool { return attachment.ID == c.Attachment })
+		ownership.revoke(CauseNoHandoff, false, func(attachment Attachment) bool { return attachment.ID == c.Attachment })
 		s.storeOwnership(c.File, ownership)
 	}
 	return None{}, nil

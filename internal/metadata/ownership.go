@@ -98,7 +98,7 @@ const (
 // RevocationCauses lists every RevocationCause.
 var RevocationCauses = []RevocationCause{
 	CauseGuestOpen, CauseMigration, CauseFirstWrite, CauseHolderWrite, CauseSilentDestination, CauseMove, CauseForce, CauseShrink, CauseRestore,
-	CauseNoHandoff, CauseMirror,
+	CauseNoHandoff,
 }
 
 var (

@@ -50,10 +50,15 @@ func (s *guestScenario) startMirrorDestination(exportName string) (destination *
 	return destination, formatSocketURL(socketPath, "disk")
 }
 
+func (m *machine) startMirror(url, format string) {
+	m.t.Helper()
+	m.execute("drive-mirror", map[string]any{"job-id": "mirror", "device": "disk", "target": url, "format": format, "sync": "full", "mode": "existing"})
+}
+
 // mirrorDisk reports whether a mirror of the disk to url becomes ready.
 func (m *machine) mirrorDisk(url, format string) (isReady bool) {
 	m.t.Helper()
-	m.execute("drive-mirror", map[string]any{"job-id": "mirror", "device": "disk", "target": url, "format": format, "sync": "full", "mode": "existing"})
+	m.startMirror(url, format)
 	var jobs []struct{ Ready bool }
 	testcluster.WaitUntil(m.t, "the mirror is ready or has failed", func() bool {
 		require.NoError(m.t, m.tryExecute("query-block-jobs", nil, &jobs))
@@ -156,6 +161,9 @@ func TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded(t *testing.T) {
 	go func() {
 		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"), nil)
 	}()
+	requireWaiting(t, result)
+	s.waitForLog(1, mirrorWaitText)
+	s.restartAgent(0) // That is no end of the source.
 	requireWaiting(t, result)
 	source.kill()
 	require.NoError(t, <-result)

@@ -28,7 +28,7 @@ func TestCopyOfAChunkThatTheGuestKeepsWritingStartsAJob(t *testing.T) {
 	for changedSize, expected := range map[int]bool{0: true, 4096: true, chunkSize / 2: false, chunkSize: false} {
 		data := slices.Clone(image)
 		clear(data[:changedSize])
-		if isJobStart := inspectImage(image).IsJobStart(newWrite(0, data)); isJobStart != expected {
+		if isJobStart := inspectImage(image).isJobStart(newWrite(0, data)); isJobStart != expected {
 			t.Errorf("a write that changes %d bytes starts a job: %t, expected %t", changedSize, isJobStart, expected)
 		}
 	}
@@ -40,6 +40,7 @@ func TestRequestsOfAGuestAreNeitherRefusedNorDelayed(t *testing.T) {
 	raw, qcow2 := make([]byte, 8*clusterSize), make([]byte, 8*clusterSize)
 	copy(qcow2, qcow2Magic)
 	binary.BigEndian.PutUint32(qcow2[qcow2ClusterBitsOffset:], clusterBits)
+	binary.BigEndian.PutUint32(qcow2[qcow2L1SizeOffset:], 1)
 	binary.BigEndian.PutUint64(qcow2[qcow2L1OffsetOffset:], l1Offset)
 	binary.BigEndian.PutUint64(qcow2[l1Offset:], tableOffset)
 	binary.BigEndian.PutUint64(qcow2[tableOffset:], dataOffset)
@@ -55,9 +56,8 @@ func TestRequestsOfAGuestAreNeitherRefusedNorDelayed(t *testing.T) {
 		{"write of a new table", qcow2, newWrite(freeOffset, make([]byte, clusterSize))},
 		{"new entry in the first table", qcow2, newWrite(tableOffset, grownTable)},
 	} {
-		inspector := inspectImage(test.image)
-		if isRefused, isDelayed := inspector.IsJobStart(test.request), inspector.MayOvertakeJobStart(test.request); isRefused || isDelayed {
-			t.Errorf("%s: IsJobStart = %t, MayOvertakeJobStart = %t, expected false for both", test.name, isRefused, isDelayed)
+		if risk := inspectImage(test.image).Classify([]*block.Request{test.request}); risk != RiskNone {
+			t.Errorf("%s has risk %d, expected none", test.name, risk)
 		}
 	}
 }

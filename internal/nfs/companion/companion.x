@@ -459,6 +459,44 @@ struct evidence_result {
     guest_disk guest_disks<MAX_GUEST_DISK_COUNT>;
 };
 
+const MAX_SOURCE_COUNT = 1024;
+
+/* base.SourceID. */
+struct source_id {
+    opaque host<MAX_NAME_LENGTH>;
+    opaque instance<MAX_OWNER_LENGTH>;
+    opaque owner<MAX_OWNER_LENGTH>;
+};
+
+/* base.Activity. QUERY_ACTIVITY, procedure 5 of the leader's calls, takes usage_arguments and returns it. */
+struct activity {
+    bool has_ended;
+    opaque guest_id<MAX_NAME_LENGTH>;
+    unsigned hyper incarnation;
+    unsigned hyper flush_count;
+    unsigned hyper modification_count;
+    bool is_unflushed;
+};
+
+struct source {
+    source_id id;
+    activity activity;
+};
+
+struct sources_arguments {
+    unsigned hyper client;
+    unsigned hyper file;
+    opaque owner<MAX_OWNER_LENGTH>;
+    opaque guest_id<MAX_NAME_LENGTH>;
+    /* The sources to ask. If it is empty, the leader finds those of owner. */
+    source_id ids<MAX_SOURCE_COUNT>;
+};
+
+struct sources_result {
+    status status;
+    source sources<MAX_SOURCE_COUNT>;
+};
+
 program COMPANION_PROGRAM {
     version COMPANION_V1 {
         void PING(void) = 0;
@@ -484,7 +522,7 @@ program COMPANION_PROGRAM {
         status_result RECORD_RUN(record_run_arguments) = 30;
         status_result CHECK_NAMING(naming_arguments) = 31;
         role_result OPEN_CONSISTENT(open_arguments) = 35;
-        role_result WAIT_FOR_SOURCE_END(attachment_reference) = 36;
+        sources_result QUERY_SOURCES(sources_arguments) = 36;
         disk_result GET_DISK(disk_arguments) = 37;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;

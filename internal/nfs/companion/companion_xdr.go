@@ -4993,6 +4993,557 @@ func (m *EvidenceResult) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+const MAX_SOURCE_COUNT = 1024
+
+// Type definition "source_id".
+
+type SourceId struct {
+	Host     []byte
+	Instance []byte
+	Owner    []byte
+}
+
+func (m *SourceId) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Host
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Instance
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SourceId) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Host
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Instance
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *SourceId) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := m.Host
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.Instance
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	return
+}
+
+// Type definition "activity".
+
+type Activity struct {
+	HasEnded          bool
+	GuestId           []byte
+	Incarnation       uint64
+	FlushCount        uint64
+	ModificationCount uint64
+	IsUnflushed       bool
+}
+
+func (m *Activity) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.HasEnded
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestId
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Incarnation
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.FlushCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ModificationCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsUnflushed
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *Activity) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.HasEnded
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestId
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Incarnation
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.FlushCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ModificationCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsUnflushed
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *Activity) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	{
+		m := m.GuestId
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 8
+	nTotal += 8
+	nTotal += 8
+	nTotal += 4
+	return
+}
+
+// Type definition "source".
+
+type Source struct {
+	Id       SourceId
+	Activity Activity
+}
+
+func (m *Source) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Id
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Activity
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *Source) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := &m.Id
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Activity
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *Source) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := &m.Id
+		nTotal += m.GetEncodedSizeBytes()
+	}
+	{
+		m := &m.Activity
+		nTotal += m.GetEncodedSizeBytes()
+	}
+	return
+}
+
+// Type definition "sources_arguments".
+
+type SourcesArguments struct {
+	Client  uint64
+	File    uint64
+	Owner   []byte
+	GuestId []byte
+	Ids     []SourceId
+}
+
+func (m *SourcesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Owner
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 1024)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.GuestId
+		var m []byte
+		m, nField, err = runtime.ReadVariableLengthOpaque(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Ids
+		var m []SourceId
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds sources_arguments.ids's maximum of 1024 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, SourceId{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SourcesArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Owner
+		nField, err = runtime.WriteVariableLengthOpaque(w, 1024, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.GuestId
+		nField, err = runtime.WriteVariableLengthOpaque(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Ids
+		if uint(len(m)) > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds sources_arguments.ids's maximum of 1024 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *SourcesArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Owner
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.GuestId
+		nTotal += (len(m) + 7) &^ 3
+	}
+	{
+		m := m.Ids
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
+	}
+	return
+}
+
+// Type definition "sources_result".
+
+type SourcesResult struct {
+	Status  Status
+	Sources []Source
+}
+
+func (m *SourcesResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Sources
+		var m []Source
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds sources_result.sources's maximum of 1024 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, Source{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SourcesResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Sources
+		if uint(len(m)) > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds sources_result.sources's maximum of 1024 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *SourcesResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	{
+		m := m.Sources
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
+	}
+	return
+}
+
 const COMPANION_PROGRAM_PROGRAM_NUMBER uint32 = 543581542
 
 type CompanionProgram interface {
@@ -5018,7 +5569,7 @@ type CompanionProgram interface {
 	CompanionV1RecordRun(context.Context, *RecordRunArguments) (*StatusResult, error)
 	CompanionV1CheckNaming(context.Context, *NamingArguments) (*StatusResult, error)
 	CompanionV1OpenConsistent(context.Context, *OpenArguments) (*RoleResult, error)
-	CompanionV1WaitForSourceEnd(context.Context, *AttachmentReference) (*RoleResult, error)
+	CompanionV1QuerySources(context.Context, *SourcesArguments) (*SourcesResult, error)
 	CompanionV1GetDisk(context.Context, *DiskArguments) (*DiskResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
@@ -5609,7 +6160,7 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					}
 				}
 			case 36:
-				var a0 AttachmentReference
+				var a0 SourcesArguments
 				{
 					m := &a0
 					var nField, nTotal int64
@@ -5621,7 +6172,7 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				}
 				r.Close()
 				r = nil
-				m, errProc := p.CompanionV1WaitForSourceEnd(ctx, &a0)
+				m, errProc := p.CompanionV1QuerySources(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

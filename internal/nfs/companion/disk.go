@@ -11,7 +11,7 @@ import (
 // The procedure numbers of companion.x for the disks of guests and tools, from cluster version 7.
 const (
 	procedureOpenConsistent = iota + 35
-	procedureWaitForSourceEnd
+	procedureQuerySources
 	procedureGetDisk
 )
 
@@ -22,15 +22,6 @@ func (c Client) OpenConsistent(ctx context.Context, client base.ClientID, file b
 		return c.OpenAttachment(ctx, client, file, owner, intent)
 	}
 	return result, err
-}
-
-// WaitForSourceEnd revokes a destination, with ERR_NO_HANDOFF, unless the older members end. It does nothing before cluster version 7.
-func (c Client) WaitForSourceEnd(ctx context.Context, reference AttachmentReference) error {
-	_, err := c.callForRole(ctx, procedureWaitForSourceEnd, &reference)
-	if isUnsupported(err) {
-		return nil
-	}
-	return err
 }
 
 // GetDisk returns the zero result for a server of release 0.3.0.

@@ -66,8 +66,8 @@
 // # Tools and block jobs
 //
 // From cluster version 7, OPEN_CONSISTENT is OPEN_ATTACHMENT that fails with ERR_IN_USE beside a live member that has
-// written. If it makes the attachment read-only, the image's next write revokes that. WAIT_FOR_SOURCE_END precedes a
-// destination's first modification if that may be a block job's, and revokes the destination if an older member stays.
+// written. If it makes the attachment read-only, the image's next write revokes that. QUERY_SOURCES calls QUERY_ACTIVITY
+// on the sources of a migration, so that its destination can tell a block job from its guest. It changes nothing.
 //
 // # First write
 //

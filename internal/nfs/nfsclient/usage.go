@@ -16,6 +16,7 @@ type AttachmentHandler interface {
 	GetUsage(ctx context.Context, file base.FileID, owner string) (companion.Usage, error)
 	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
 	QueryFingerprint(ctx context.Context, file base.FileID, owner string) companion.FingerprintAnswer
+	QueryActivity(ctx context.Context, file base.FileID, owner string) (base.Activity, error)
 	HandleResize(file base.FileID, owner string)
 }
 
@@ -60,6 +61,14 @@ func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, requ
 			return nil, err
 		}
 		return new(handler.QueryFingerprint(ctx, base.FileID(arguments.File), string(arguments.Owner))), nil
+	case companion.QueryActivityProcedure.Number:
+		var arguments companion.UsageArguments
+		err := nfs.Unmarshal(request.Arguments, &arguments)
+		if err != nil {
+			return nil, err
+		}
+		activity, err := handler.QueryActivity(ctx, base.FileID(arguments.File), string(arguments.Owner))
+		return new(companion.EncodeActivity(activity)), err
 	case companion.ReportResizeProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)

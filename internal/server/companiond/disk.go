@@ -12,13 +12,23 @@ func (s *service) CompanionV1OpenConsistent(ctx context.Context, arguments *comp
 	return s.openAttachment(ctx, arguments, metadata.Intent{RequireConsistentReads: true})
 }
 
-func (s *service) CompanionV1WaitForSourceEnd(ctx context.Context, reference *companion.AttachmentReference) (*companion.RoleResult, error) {
-	return s.serveAttachment(*reference, func(c caller, file base.FileID, id base.AttachmentID) error {
-		if c.GetClusterVersion() < base.ClusterVersion7 {
+func (s *service) CompanionV1QuerySources(ctx context.Context, arguments *companion.SourcesArguments) (*companion.SourcesResult, error) {
+	result, file := &companion.SourcesResult{}, base.FileID(arguments.File)
+	var ids []base.SourceID
+	for _, id := range arguments.Ids {
+		ids = append(ids, id.Decode())
+	}
+	result.Status = s.serve(arguments.Client, func(c caller) error {
+		if c.GetClusterVersion() < base.ClusterVersion7 { // An agent of release 0.3.0 cannot answer.
 			return companion.ERR_UNSUPPORTED
 		}
-		return c.WaitForSourceEnd(ctx, file, id)
-	})
+		sources, err := c.QuerySources(ctx, c.client, file, string(arguments.Owner), string(arguments.GuestId), ids)
+		for _, source := range sources {
+			result.Sources = append(result.Sources, companion.Source{Id: companion.EncodeSourceID(source.SourceID), Activity: companion.EncodeActivity(source.Activity)})
+		}
+		return err
+	}, file)
+	return result, nil
 }
 
 func (s *service) CompanionV1GetDisk(_ context.Context, arguments *companion.DiskArguments) (*companion.DiskResult, error) {

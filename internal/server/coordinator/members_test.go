@@ -107,6 +107,10 @@ func (f *fixture) QueryFingerprint(context.Context, base.ClientID, base.FileID, 
 	return 0, 0, errCannotAnswer
 }
 
+func (f *fixture) QueryActivity(context.Context, base.ClientID, base.FileID, string) (base.Activity, error) {
+	return base.Activity{}, errCannotAnswer
+}
+
 func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
 	return errCannotAnswer
 }

@@ -38,6 +38,8 @@ type Recaller interface {
 	QueryUsage(ctx context.Context, client base.ClientID, file base.FileID, owner string) (Usage, error)
 	// QueryHandoff asks client, once, whether the attachment of owner to file is ready for a stage of a handoff.
 	QueryHandoff(ctx context.Context, client base.ClientID, file base.FileID, owner string, stage HandoffStage) (HandoffAnswer, error)
+	// QueryActivity asks client, once, about the requests of owner to file.
+	QueryActivity(ctx context.Context, client base.ClientID, file base.FileID, owner string) (base.Activity, error)
 	// QueryFingerprint asks client, once, whether the guest of that attachment has stopped, and in which state.
 	QueryFingerprint(ctx context.Context, client base.ClientID, file base.FileID, owner string) (HandoffAnswer, uint64, error)
 	// ReportResize tells client, once, that the size of file, which owner has open, has changed.

@@ -50,6 +50,13 @@ func (s *Server) QueryFingerprint(ctx context.Context, client base.ClientID, fil
 	return answersByWireValue[result.Answer], result.Fingerprint, err
 }
 
+// QueryActivity implements coordinator.Recaller.
+func (s *Server) QueryActivity(ctx context.Context, client base.ClientID, file base.FileID, owner string) (base.Activity, error) {
+	var result companion.Activity
+	err := s.callClient(ctx, client, companion.QueryActivityProcedure, &companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}, &result)
+	return result.Decode(), err
+}
+
 // ReportResize implements coordinator.Recaller.
 func (s *Server) ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error {
 	arguments := companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}

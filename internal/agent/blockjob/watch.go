@@ -1,0 +1,62 @@
+package blockjob
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// Watch has the samples of its sources that a migration's destination keeps until its guest runs.
+//
+// A QEMU that migrates flushes each disk, then sends the rest of its state, and modifies nothing afterwards.
+// Each error of Check contradicts that order, so none can refuse a migrated guest.
+type Watch struct {
+	// AtOpen is from before the destination could receive any state.
+	AtOpen []base.Source `json:"at_open"`
+	// IsStreamLive is false if the state may come from a file or a pipe, for which the source can stop before that open.
+	IsStreamLive bool `json:"is_stream_live"`
+	// AtActivation is from the destination's last read of a qcow2 header, which follows the arrival of the state.
+	AtActivation []base.Source `json:"at_activation"`
+}
+
+var (
+	errNotFlushed     = errors.New("the migration's source has not flushed since this QEMU opened the disk, so it has not stopped")
+	errOutdatedTables = errors.New("the migration's source has written since this QEMU loaded the disk's qcow2 tables")
+	errStillWriting   = errors.New("the migration's source still writes")
+)
+
+// Check fails if a source provably ran when a modification arrived. atArrival is the first sample since, and current the newest.
+func (w Watch) Check(atArrival, current []base.Source) error {
+	hasNotFlushed := func(before, after base.Source) bool {
+		return before.Incarnation != 0 && before.Incarnation == after.Incarnation && before.FlushCount == after.FlushCount
+	}
+	switch {
+	case w.IsStreamLive && slices.EqualFunc(w.AtOpen, atArrival, hasNotFlushed):
+		return errNotFlushed
+	case hasModified(w.AtActivation, current):
+		return errOutdatedTables
+	case hasModified(atArrival, current):
+		return errStillWriting
+	}
+	return nil
+}
+
+// hasModified reports whether a source has completed a modification between two samples.
+func hasModified(earlier, later []base.Source) bool {
+	for _, before := range earlier {
+		for _, after := range later {
+			isRestarted := after.Incarnation != before.Incarnation
+			if before.SourceID == after.SourceID && before.Incarnation != 0 && (after.ModificationCount > before.ModificationCount || isRestarted && after.ModificationCount > 0) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MustWait reports whether a modification waits for the end of sources, or for an error of Check. A source whose last
+// request is no flush has probably not stopped. That is no proof, since a backup may read it, and qcow2 may write its header.
+func MustWait(risk Risk, isQCOW2 bool, sources []base.Source) bool {
+	return risk == RiskErasure || !isQCOW2 && slices.ContainsFunc(sources, func(source base.Source) bool { return source.IsUnflushed })
+}

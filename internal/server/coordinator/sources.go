@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+// QuerySources asks the clients of ids about their use of file, and omits those that have ended. Without ids it asks the sources
+// of owner on client: the older members of an image, or the other processes of guestID that have a shared file open.
+func (c *Coordinator) QuerySources(
+	ctx context.Context, client metadata.Client, file base.FileID, owner, guestID string, ids []base.SourceID,
+) ([]base.Source, error) {
+	var isShared bool
+	var err error
+	c.View(func(state *metadata.State) {
+		var evidence base.ImageEvidence
+		if evidence, err = state.GetEvidence(file, client, owner, ""); len(ids) == 0 && (!evidence.IsShared || guestID != "") {
+			ids = listSourceIDs(state, file, evidence, newSourceID(client, owner))
+		}
+		isShared = evidence.IsShared
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
+	defer cancel()
+	sources := make([]base.Source, len(ids))
+	var queries errgroup.Group
+	for index, id := range ids {
+		queries.Go(func() error {
+			activity, err := repeatQuery(ctx, c, nil, func() (*base.Activity, error) { return c.queryActivity(ctx, file, id), nil })
+			if err == nil {
+				sources[index] = base.Source{SourceID: id, Activity: *activity}
+			}
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	sources = slices.DeleteFunc(sources, func(source base.Source) bool {
+		return source.HasEnded || isShared && !source.IsSilent && source.GuestID != guestID
+	})
+	return sources[:min(len(sources), base.MaxSourceCount)], nil
+}
+
+func newSourceID(client metadata.Client, owner string) base.SourceID {
+	return base.SourceID{Host: client.Host, Instance: client.Owner, Owner: owner}
+}
+
+func listSourceIDs(state *metadata.State, file base.FileID, evidence base.ImageEvidence, destination base.SourceID) (ids []base.SourceID) {
+	addSource := func(client metadata.Client, owner string) {
+		if id := newSourceID(client, owner); client.ID != 0 && !client.Stock && id != destination {
+			ids = append(ids, id)
+		}
+	}
+	ownership := state.GetOwnership(file)
+	for _, member := range ownership.ListAttachments(metadata.Role.MayRunGuest) {
+		if client, _ := state.FindAttachmentClient(member); member.ID < evidence.Attachment {
+			addSource(client, member.Owner)
+		}
+	}
+	for _, open := range state.ListOpens(file) {
+		if client, _ := state.GetClient(open.Client); evidence.IsShared {
+			addSource(client, open.Owner)
+		}
+	}
+	return ids
+}
+
+// queryActivity returns nil if the client of id has not answered, and is not silent yet.
+// A silent one counts until it expires, because its QEMU may outlive its agent.
+func (c *Coordinator) queryActivity(ctx context.Context, file base.FileID, id base.SourceID) *base.Activity {
+	var client metadata.Client
+	c.View(func(state *metadata.State) {
+		client, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: id.Host, Owner: id.Instance})
+	})
+	untilSilent := c.config.RecallTimeout - c.GetSilenceTime(client.ID)
+	if client.ID == 0 || untilSilent <= 0 {
+		return &base.Activity{HasEnded: client.ID == 0, IsSilent: true}
+	}
+	ctx, cancel := context.WithTimeout(ctx, untilSilent)
+	defer cancel()
+	activity, err := c.config.Recaller.QueryActivity(ctx, client.ID, file, id.Owner)
+	if err != nil {
+		return nil
+	}
+	return &activity
+}
