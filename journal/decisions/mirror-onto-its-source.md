@@ -11,7 +11,8 @@ The missing fact is whether the source has stopped. NBD does not show it, so eve
 | Read vCPU threads or sockets in `/proc`, or libvirt's status file | Rejected: more guesses about a process, and none covers a paused source |
 | Acknowledge the zeroing, defer it, and refuse once the source reads | Exact for a raw image, but acknowledged requests would have to survive a crash outside the retention log. Not built |
 | Refuse a first modification that zeroes sector 0 | Covers only a raw image with `discard=unmap`, and refuses a guest whose first request after a migration is `mkfs` |
-| **Recognize the start of a job, wait 5 s for the source's end, and otherwise revoke the destination** | Chosen |
+| Recognize the start of a job, wait 5 s for the source's end, and otherwise revoke the destination | The first design, which the next sections describe |
+| **Refuse on a proof that the source runs, and otherwise let a job's start wait** | [Chosen](#asking-the-source) |
 
 **What a job's start looks like**, with QEMU 7.2:
 
@@ -69,3 +70,28 @@ The first version of this change lost the disk if the destination's agent restar
 Where a table is allocated first, the destination has taken the image before the refusal, so the data is intact but the source cannot write.
 Treating that allocation as a job's start would keep the source, but would refuse any guest whose first write needs a table. By reading, a job can still discard later data first if the disk's first 32 MiB are empty; four such layouts stayed intact.
 The tests are in `test/agent/mirror_kinds_test.go`.
+
+## Asking the source
+
+The first design still erased a guest's only disk if that was shared, let sparse and compressed qcow2 jobs take the image, and refused a real guest whose source stayed for 5 s.
+The tester had set the source's flush aside, because a guest's flush looks the same. That was the wrong direction: a flush proves no stop, but its absence proves that there was none.
+
+So the destination samples the source's request counts, which the metrics already kept, at its open, at each read of a qcow2 header, and before its first modification. `blockjob.Watch` has the three proofs.
+No format matters to the first, and none can refuse a migrated guest. That rests on `vm_stop_force_state`, which flushes even a paused guest's disks in QEMU 7.2 and in its current source, and on the NBD driver, which sends that flush even with `cache.no-flush`.
+
+| Idea | Result |
+|---|---|
+| Refuse a source whose last request is no flush | Wrong: qcow2 with lazy refcounts writes its header last, and a backup may read a stopped source. For a raw disk it only causes a wait |
+| Use the first proof for every destination | Wrong: a source that migrates into a file or a pipe can stop before the destination opens |
+| Only the first proof | A guest that flushes often defeats it, and the destination's qcow2 tables are then outdated too, so both QEMUs would allocate the same cluster. Hence the second proof, repeated after the take |
+| Every erasure among the first modifications waits | Rejected: a file system with online discard would stall until its source ends. Only a qcow2 disk with an empty start is treated so |
+| libvirt's state file at `started` | Its job has the migration's flags, but we expect no list of disks, and it covers only libvirt. Not built |
+| The destination's NBD server, from `/proc` or by connecting | Rejected: it needs `CAP_SYS_PTRACE`, or a probe of sockets that include the migration's |
+
+**The recognition cannot be deleted.** Take a guest whose last request is a flush when a job starts, and a migrated guest that first zeroes its disk while management keeps the source. Both agents see the same requests until the zeroing is answered.
+A design must therefore wait for the source's end, or keep the old data. Waiting for every first write would stall each handoff, and deadlock on a qcow2 bitmap. So the recognition now selects what waits, and refuses only a second connection.
+Keeping the old data until the source ends would remove the remaining [known issues](../../docs/known-issues.md), at the price of a snapshot per migration.
+
+**Results** with QEMU 7.2: seven qcow2 layouts in two discard modes, and a shared raw disk, are refused before the take. With a flush placed just before the job, the qcow2 jobs wait and erase nothing.
+
+**Cost.** The open, the first modification and a qcow2 activation each make one call through the leader to the source's agent; a qcow2 take makes one more. It is not measured.

@@ -67,6 +67,18 @@ Refusing a vhost-user disk that `device_add` adds on an unused image left a migr
 Another case stays open: a file that is put into the directory of managed saves while its domain runs. libvirt has closed its save before any hook runs, and passes neither a path nor a reason.
 Its log has the reason, but `virsh save` to another path gives the same one, and a file's times say nothing about its memory.
 
+## The last four cases
+
+| Case | Outcome |
+|---|---|
+| A placed managed save | A trace of every hook call showed that libvirt's state file still exists at `stopped`, with the job `save`. Only then is a save recorded. `virsh save` to another path gave the same calls and state, so that remainder is in the fault model. The file's change time against the job's start would tell them apart, but only by a clock |
+| `device_add` | Refused after all. `image allow-restore` was no way out beside a pending read-only disk, so the socket of `attach --incoming` now needs no handoff on an image without a guest |
+| `loadvm` without rings | In the fault model: it equals a reboot |
+| A shared disk before version 7 | In the fault model: it equals a migration from an agent of 0.3.0 |
+
+**Clocks.** No admission depends on one. The agent's remaining timeouts end in a refusal (the hook's 30 s), in the answer that a user is live (500 ms), or in a reconnection (2 s).
+`reportOrder` compares readings of the host's monotonic clock, but only as sequence numbers of hook calls.
+
 ## Size
 
 We expected the agent to shrink, and it did not: this change added about 100 lines to it. The state machine and the records of guests and managed saves are as long as the dating was, and about 35 lines read the records of 0.3.0.

@@ -21,3 +21,5 @@ If the handoff fails and the command line has no vhost-user disk, the agent open
 ## Cost and rejected options
 
 A restore without a handoff whose disks are added by QMP gets I/O errors, instead of a failed `device_add`. Admitting only images that never had a holder would have excluded imported ones.
+
+Since 0.4.0 that needs the socket of `agent attach --incoming`, because a [save without rings](../../decisions/saved-memory.md#the-last-four-cases) has new rings too.

@@ -16,7 +16,7 @@ A model tester found it over NBD. A vhost-user guest had it too.
 
 **Fix.** The agent keeps each modification of a shared attachment in a mapped file of 1 MiB (`internal/agent/resend`), with a `client.Progress` that the client advances under the inode's mutex.
 vhost-user matches a resubmission by its sequence and head. NBD matches offset, length and checksum, once, against the requests of closed connections.
-An entry ends when its cookie or head is reused, which proves that the reply was read. For NBD it also ends after 1,024 later completions, or when the guest overwrites it.
+An entry ends when its cookie or head is reused, which proves that the reply was read. For NBD it also ends after 1,024 later completions, but not when the guest overwrites it (see the last section).
 
 | Bytes of the earlier attempt | The repetition |
 |---|---|
@@ -33,10 +33,7 @@ The retention id now persists in `process.json`, so the claims outlast a restart
 - A second fence or crash has turned that layout into a claim. So only the first key of the very next process repeats.
 - Another guest of the same host has written. So the process records what it has modified.
 
-**What remains.** [Known issues](../../../docs/known-issues.md) has both.
-
-- False errors: a request through the server that had not landed, a second crash or fence before the repetition, and a new NBD write that equals a recent one which another host has replaced.
-- An NBD guest with overlapping writes in flight can end the entry of the first too early. Keeping overwritten entries would instead fail an uncontended guest that writes A, B and A around a restart.
+**What remains** are false errors, which the [known issues](../../../docs/known-issues.md) list: a request through the server that had not landed, a second crash or fence before the repetition, and a new NBD write that equals a recent one which another host has replaced.
 
 **Not measured.** A modification of a shared image now costs two allocations, a scan of the live entries, and over NBD a CRC-32C. Other images pay one atomic load per batch.
 
@@ -50,3 +47,14 @@ The retention id now persists in `process.json`, so the claims outlast a restart
 - 16 NBD workloads, each with 5 kills or 5 orderly restarts of the agent, gave no error and no wrong read. They had writes of 1,000 bytes to 4 MiB, zeroings and discards, and 4 had a second host on adjacent blocks.
 - Only read, not reproduced: `recordStart` precedes a `retain` that can find the log full. If the log then drains, those unsent bytes count as saved, so a crash before they land would give `EIO`.
 - Not tried: a restore, a failover or a power loss between the crash and the repetition.
+
+## Overlapping writes and a lost table
+
+An entry used to end when its guest overwrote it, so a guest with overlapping writes in flight resent the first as a new one. Keeping the entry alone would fail an uncontended guest that writes A, B and A around a restart.
+`SIOCOUTQ` could show that a reply was read, but not to the next agent.
+
+So an entry now lists its guest's later modifications, and a repetition proceeds as a new write if its range holds only those, by checksum, and its own data. Otherwise it is compared as before.
+The first version accepted any overlapping entry, and so replaced another host's write that had restored earlier data, as the release of a lock does. The slots now record their order.
+Another host's write of the very bytes of the guest's later one is not seen; the guest had both in flight, so the repetition may follow it.
+
+The attachment's record now says that a table exists, and a guest whose table is missing is refused. The tests are in `test/agent/resend_overlap_test.go`.

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """An outdated save that is copied into libvirt's directory of managed saves while its domain runs is taken for that run's.
 
-A guest with an NBD disk is saved and started twice. The first save is copied back, and the domain is destroyed and started.
-Expected: the start is refused. --control: the save is copied after the domain is destroyed.
+A guest with an NBD disk is saved and started twice. The first save is copied back, and the domain is saved to another path and started.
+Expected: the start is refused. --control: the domain is destroyed instead of saved.
 """
 from hypervisors import IS_CONTROL, Hypervisors, format_nbd_disk, get_domain_directory, run_main
 
@@ -20,11 +20,8 @@ def main() -> bool:
             assert host.run_program("cp", MANAGED_SAVE_PATH, f"{cluster.shared_directory}/save{index}")[0] == 0
             host.run_virsh("start", "vm", check=True)
             assert cluster.get_guest_state("vm", 60) == "writing"
-        if IS_CONTROL:
-            host.run_virsh("destroy", "vm", check=True)
         assert host.run_program("cp", f"{cluster.shared_directory}/save0", MANAGED_SAVE_PATH)[0] == 0
-        if not IS_CONTROL:
-            host.run_virsh("destroy", "vm", check=True)
+        host.run_virsh(*("destroy", "vm") if IS_CONTROL else ("save", "vm", f"{cluster.shared_directory}/other"), check=True)
         return host.run_virsh("start", "vm")[0] == 0
 
 
