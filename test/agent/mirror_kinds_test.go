@@ -229,3 +229,13 @@ func TestMigratedGuestErasesASharedImageBesideAnotherGuest(t *testing.T) {
 	destination.runDiskCommands("write -z 0 1M")
 	destination.requireNoDiskError()
 }
+
+func TestLibvirtCannotCopyStorageIntoTheSameImage(t *testing.T) {
+	s := startLibvirtScenario(t)
+	s.first.runVirsh("create", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))
+	s.serial.requireProgress(t)
+	requireToolFailure(t, s.first.newVirshCommand("migrate", "--live", "--copy-storage-all", "--disks-uri", "unix://"+filepath.Join(s.directory, "disks"),
+		"vm", s.second.getURI(), "unix://"+filepath.Join(s.directory, "migration")), "Operation not permitted")
+	s.serial.requireProgress(t)
+	s.migrate(s.first, s.second)
+}
