@@ -57,12 +57,10 @@ type attachment struct {
 	hasUnreportedStop atomic.Bool
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
-	// connectionSnapshot is a copy of connections for the data path.
-	connectionSnapshot atomic.Pointer[[]*connection]
 
 	// Changed under both mutex and table.mutex.
 	phase       attachmentPhase
-	connections []*connection
+	connections atomic.Pointer[[]*connection] // Each slice is immutable.
 
 	mutex         sync.Mutex // Held across opening and closing the file.
 	record        attachmentRecord
@@ -73,11 +71,12 @@ type attachment struct {
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, incarnation: rand.Uint64() | 1, faultLog: rate.Sometimes{Interval: errorLogInterval}}
 	a.access.Store(uint32(record.Access))
+	a.connections.Store(new([]*connection))
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
 	if a.key.Protocol == ProtocolVhostUser {
-		a.disk = newVhostDisk(a.getAccess, table.records.getOrderMarkerPath(a.key), table.records.getStopPath(a.key))
+		a.disk = newVhostDisk(a.getAccess, table.records.getRuntimePath(orderMarkerKind, a.key), table.records.getRuntimePath(stopFileKind, a.key))
 		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
 			a.disk.stop.saveFingerprint(record.ExpectedFingerprint)
 		}
@@ -99,7 +98,7 @@ func (a *attachment) isLive(ctx context.Context) bool {
 	deadline := time.Now().Add(hangUpTimeout)
 	for {
 		a.table.mutex.Lock()
-		phase, connections := a.phase, slices.Clone(a.connections)
+		phase, connections := a.phase, a.listConnections()
 		a.table.mutex.Unlock()
 		switch {
 		case a.hasUnreportedStop.Load():
@@ -141,8 +140,7 @@ func (a *attachment) resumeAndUnlock() {
 
 // addConnectionLocked opens the file unless it is open.
 func (a *attachment) addConnectionLocked(request openRequest) (err error) {
-	a.updateState(func() { a.connections = append(a.connections, request.connection) })
-	a.updateSiblingsLocked()
+	a.updateState(func() { a.setConnectionsLocked(append(slices.Clip(a.listConnections()), request.connection)) })
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
 		err = fmt.Errorf("socket %s is detached", socket.Path)
@@ -207,7 +205,7 @@ func (a *attachment) reopenLocked() error {
 	if a.record.HasLostWrites {
 		return fmt.Errorf("unsynced writes of pid %d to image %q were lost from the agent's runtime directory; restart that guest", a.key.Peer.PID, a.key.Image)
 	}
-	if _, err := os.Stat(a.table.records.getResendTablePath(a.key)); err != nil && a.record.HasResendTable {
+	if _, err := os.Stat(a.table.records.getRuntimePath(resendTableKind, a.key)); err != nil && a.record.HasResendTable {
 		return fmt.Errorf("the record of the writes that pid %d may resend to image %q is lost (%s); restart that guest", a.key.Peer.PID, a.key.Image, err.Error())
 	}
 	imageID, err := a.table.cluster.LookUpID(a.table.ctx, a.key.Image)
@@ -248,7 +246,7 @@ func (a *attachment) openFileLocked(options client.OpenOptions) error {
 		return err
 	}
 	if !file.HasAttachment() && !file.IsReadOnly() && a.resendTable.Load() == nil {
-		table, err := resend.Open(t.records.getResendTablePath(a.key))
+		table, err := resend.Open(t.records.getRuntimePath(resendTableKind, a.key))
 		if err != nil {
 			return errors.Join(err, file.Close(t.ctx))
 		}
@@ -280,7 +278,7 @@ func (a *attachment) watchPeer(ctx context.Context) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.hasPeerExited = true
-	if len(a.connections) == 0 && a.phase == phaseActive {
+	if len(a.listConnections()) == 0 && a.phase == phaseActive {
 		a.endLocked()
 	}
 }
@@ -297,12 +295,11 @@ func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 
 func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) {
 	a.updateState(func() {
-		a.connections = slices.DeleteFunc(a.connections, func(other *connection) bool { return other == removed })
-		if len(a.connections) == 0 && (a.hasPeerExited || isClosed) {
+		a.setConnectionsLocked(slices.DeleteFunc(slices.Clone(a.listConnections()), func(other *connection) bool { return other == removed }))
+		if len(a.listConnections()) == 0 && (a.hasPeerExited || isClosed) {
 			a.phase = phaseEnding
 		}
 	})
-	a.updateSiblingsLocked()
 	if a.phase != phaseEnding {
 		return
 	}
@@ -334,11 +331,11 @@ func (a *attachment) endLocked() {
 	}
 	if !isDeferred { // Otherwise the client records the handoff and detaches it later, and the next agent does if this one ends first.
 		a.logFailure("cannot remove an attachment record", t.records.remove(a.key.getStoreKey()))
-		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getStopPath(a.key)))
+		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getRuntimePath(stopFileKind, a.key)))
 	}
 	a.logFailure("cannot remove the record of a source", t.records.watches.remove(a.key.getStoreKey()))
-	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getResendTablePath(a.key)))
-	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getOrderMarkerPath(a.key)))
+	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getRuntimePath(resendTableKind, a.key)))
+	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getRuntimePath(orderMarkerKind, a.key)))
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -53,7 +53,8 @@ func TestLivenessDoesNotWaitForTheAgentToNotice(t *testing.T) {
 			key := attachmentKey{Peer: testCase.peer}
 			table := &attachmentTable{byKey: map[attachmentKey]*attachment{}}
 			a := newAttachment(table, attachmentRecord{attachmentKey: key}, 7)
-			table.byKey[key], a.connections = a, testCase.connections
+			table.byKey[key] = a
+			a.connections.Store(&testCase.connections)
 			if testCase.hasDisconnect {
 				defer time.AfterFunc(hangUpTimeout/2, func() { a.updateState(func() { a.phase = phaseEnding }) }).Stop()
 			}
@@ -73,7 +74,7 @@ func TestExitOfAStoppedGuestIsReportedOnlyOnceItsAttachmentHasResumed(t *testing
 	exited.StartTime = "0"
 	record := attachmentRecord{attachmentKey: attachmentKey{Peer: exited, Protocol: ProtocolVhostUser}, ImageID: 7, IsEnding: true}
 	table := &attachmentTable{records: newAttachmentRecords(t.TempDir(), t.TempDir())}
-	loadStopFile(table.records.getStopPath(record.attachmentKey)).saveFingerprint(9)
+	loadStopFile(table.records.getRuntimePath(stopFileKind, record.attachmentKey)).saveFingerprint(9)
 	synctest.Test(t, func(t *testing.T) {
 		a := newAttachment(table, record, record.ImageID)
 		if !a.isLive(t.Context()) {

@@ -44,7 +44,7 @@ func (r attachmentRecords) listStalePaths() (paths []string, err error) {
 
 // endIfDetachedLocked ends a if it has neither a connection nor a socket. Both are known after any restart of the agent.
 func (a *attachment) endIfDetachedLocked(sockets *socketTable) error {
-	if a.phase != phaseActive || len(a.connections) > 0 || sockets.isAttached(a.key.SocketPath) {
+	if a.phase != phaseActive || len(a.listConnections()) > 0 || sockets.isAttached(a.key.SocketPath) {
 		return nil
 	}
 	if !a.record.IsUnplugged {

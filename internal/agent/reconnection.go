@@ -41,7 +41,7 @@ func (d nbdDevice) Submit(requests []*block.Request) {
 		failRequests(requests, syscall.EIO)
 	case c.hasSibling.Load():
 		requests = c.failOverwrittenRequests(requests) // A failed request overwrites nothing.
-		for _, sibling := range *d.attachment.connectionSnapshot.Load() {
+		for _, sibling := range d.attachment.listConnections() {
 			if sibling != c && !sibling.isDrained() && !sibling.isOpen() {
 				sibling.startDrain()
 				sibling.recordOverwrites(requests)
@@ -87,11 +87,12 @@ func failRequests(requests []*block.Request, errno syscall.Errno) {
 	}
 }
 
-// updateSiblingsLocked follows each change of a.connections.
-func (a *attachment) updateSiblingsLocked() {
-	a.connectionSnapshot.Store(new(slices.Clone(a.connections)))
-	hasSiblings := len(a.connections) > 1
-	for _, c := range a.connections {
+func (a *attachment) listConnections() []*connection { return *a.connections.Load() }
+
+func (a *attachment) setConnectionsLocked(connections []*connection) {
+	a.connections.Store(&connections)
+	hasSiblings := len(connections) > 1
+	for _, c := range connections {
 		if hasSiblings || c.canReceiveReplies() {
 			c.hasSibling.Store(hasSiblings)
 		}
@@ -100,7 +101,7 @@ func (a *attachment) updateSiblingsLocked() {
 
 // drainHalfClosedConnections precedes the first request of successor, which may repeat their unanswered ones.
 func (a *attachment) drainHalfClosedConnections(successor *connection) {
-	connections := *a.connectionSnapshot.Load()
+	connections := a.listConnections()
 	for _, c := range connections[:slices.Index(connections, successor)] {
 		if !c.isOpen() {
 			c.startDrain()

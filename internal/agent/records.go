@@ -107,14 +107,15 @@ func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentReco
 	}
 }
 
-// getOrderMarkerPath returns the path of ringOrder's marker. It is in memory, since a migration's downtime includes it.
-func (r attachmentRecords) getOrderMarkerPath(key attachmentKey) string {
-	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("ordered-%x", sha256.Sum256([]byte(key.getStoreKey()))))
-}
+// The kinds of an attachment's files in the runtime directory. They are in memory, since a migration's downtime or a write includes them.
+const (
+	orderMarkerKind = "ordered"       // The marker of ringOrder.
+	stopFileKind    = "stopped"       // A stopFile.
+	resendTableKind = "modifications" // A resend.Table.
+)
 
-// getStopPath returns the path of a stopFile, which is in memory too.
-func (r attachmentRecords) getStopPath(key attachmentKey) string {
-	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("stopped-%x", sha256.Sum256([]byte(key.getStoreKey()))))
+func (r attachmentRecords) getRuntimePath(kind string, key attachmentKey) string {
+	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("%s-%x", kind, sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
 // getSyncMarkerPath returns the file that exists while no agent runs and the last one left no unsynced write.

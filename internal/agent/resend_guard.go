@@ -1,9 +1,6 @@
 package agent
 
 import (
-	"crypto/sha256"
-	"fmt"
-	"path/filepath"
 	"syscall"
 
 	"github.com/fencefs/fencefs/internal/agent/resend"
@@ -18,11 +15,6 @@ type resendGuard struct {
 
 func newResendGuard(d *device, c *connection) resendGuard {
 	return resendGuard{d, &resend.Connection{IsOpen: c.isOpen}}
-}
-
-// getResendTablePath returns the path of a resend.Table, which is in memory.
-func (r attachmentRecords) getResendTablePath(key attachmentKey) string {
-	return filepath.Join(r.runtimeDirectory, fmt.Sprintf("modifications-%x", sha256.Sum256([]byte(key.getStoreKey()))))
 }
 
 func (g resendGuard) Submit(requests []*block.Request) {

@@ -86,11 +86,13 @@ func (s *server) waitUntilReady() bool {
 // wait returns once every socket and connection is closed, which follows the end of s.ctx.
 func (s *server) wait() { s.goroutines.Wait() }
 
-// serveSocket serves NBD until listener is closed. socket is nil for the socket of all images.
+// serveSocket serves clients until listener is closed. socket is nil for the socket of all images.
 func (s *server) serveSocket(listener *net.UnixListener, socket *imageSocket) {
-	s.goroutines.Go(func() {
-		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveConnection(conn, socket) })
-	})
+	serve := func(conn *net.UnixConn) { s.serveConnection(conn, socket) }
+	if socket != nil && socket.Protocol == ProtocolVhostUser {
+		serve = func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, nil, socket, false) }
+	}
+	s.goroutines.Go(func() { s.acceptConnections(listener, socket, serve) })
 }
 
 // acceptConnections survives a lack of descriptors or memory, which passes when other connections end.
@@ -98,7 +100,7 @@ func (s *server) serveSocket(listener *net.UnixListener, socket *imageSocket) {
 func (s *server) acceptConnections(listener *net.UnixListener, socket *imageSocket, serve func(*net.UnixConn)) {
 	defer closeListener(listener)
 	defer context.AfterFunc(s.ctx, func() { closeListener(listener) })()
-	isVhostUser := socket != nil && socket.Protocol == ProtocolVhostUser
+	isVhostUser := socket != nil && socket.Protocol == ProtocolVhostUser // It accepts at once, so that the keeper gets its connections.
 	if !isVhostUser && !s.waitUntilReady() {
 		return
 	}

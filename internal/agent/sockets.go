@@ -60,11 +60,7 @@ func (t *socketTable) listenLocked(record socketRecord) error {
 	}
 	socket := &imageSocket{Socket: record.Socket, imageID: record.ImageID, table: t, listener: listener, record: record}
 	t.byPath[record.Path] = socket
-	if socket.Protocol == ProtocolVhostUser {
-		t.server.serveVhostSocket(listener, socket)
-	} else {
-		t.server.serveSocket(listener, socket)
-	}
+	t.server.serveSocket(listener, socket)
 	return nil
 }
 

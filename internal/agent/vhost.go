@@ -132,13 +132,6 @@ func (b *vhostBackend) updateSize(ctx context.Context) {
 	}
 }
 
-// serveVhostSocket serves vhost-user-blk until listener is closed. It accepts before the agent is ready, so that the keeper gets the connections.
-func (s *server) serveVhostSocket(listener *net.UnixListener, socket *imageSocket) {
-	s.goroutines.Go(func() {
-		s.acceptConnections(listener, socket, func(conn *net.UnixConn) { s.serveVhostConnection(conn, nil, nil, socket, false) })
-	})
-}
-
 // serveVhostConnection closes conn, channel and the files of settings. For an adopted connection, socket is nil if it has been detached.
 func (s *server) serveVhostConnection(conn, channel *net.UnixConn, settings []protocol.Message, socket *imageSocket, isAdopted bool) {
 	kept := keptConnection{s, conn}
@@ -240,12 +233,6 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	return false, err
 }
 
-func (a *attachment) listConnections() []*connection {
-	a.table.mutex.Lock()
-	defer a.table.mutex.Unlock()
-	return slices.Clone(a.connections)
-}
-
 func (a *attachment) hasOtherOpenConnection(c *connection) bool {
 	return slices.ContainsFunc(a.listConnections(), func(other *connection) bool { return other != c && other.isOpen() })
 }
@@ -257,7 +244,7 @@ func (a *attachment) removeVhostConnection(removed *connection, isUnplugged bool
 	defer a.mutex.Unlock()
 	a.removeConnectionLocked(removed, isUnplugged && removed.socket.isDetached())
 	if a.phase == phaseActive {
-		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(isUnplugged && len(a.connections) == 0))
+		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(isUnplugged && len(a.listConnections()) == 0))
 		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
 	}
 }

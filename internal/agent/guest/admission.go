@@ -97,7 +97,7 @@ func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image)
 		return 0, fmt.Errorf("image %q is in use; give both QEMUs of a migration the same -uuid, or use the export name %q", disk.Name, disk.Name+"//incoming")
 	case mayMigrate && image.HasLiveMember:
 		return OpenJoining, nil
-	case isUnused && g.Phase == Migrating && !(request.IsVhostUser && request.HasVhostDevice):
+	case isUnused && g.Phase == Migrating && (!request.IsVhostUser || !request.HasVhostDevice):
 		return OpenFresh, nil // Beside a disk that has a source: the target of a storage migration, or a hot-plugged disk.
 	case image.IsRestoreAllowed:
 		return OpenPermitted, nil
