@@ -8,7 +8,6 @@ import (
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
 	"github.com/fencefs/fencefs/internal/unit/layer"
-	"github.com/fencefs/fencefs/internal/unit/layer/layertest"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -43,8 +42,9 @@ func (u *unit) beginServiceLocked(permitsLayers bool) {
 		u.state.Shared.LayeredSize = u.getSizeLocked()
 	}
 	if u.layers == nil {
-		u.layers = layertest.NewReference(layer.Options{
+		u.layers = layer.New(layer.Options{
 			Device: layer.NewMirrorDevice(u.volume, u.store), UnitSize: u.getSizeLocked(), CacheSize: uint64(u.settings.LayerCacheSize),
+			Logger: u.node.Logger,
 		})
 	}
 }

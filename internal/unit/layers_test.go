@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -26,6 +27,14 @@ func (s session) createLayers() {
 	s.t.Helper()
 	require.NoError(s.t, s.SetLayers(s.t.Context(), layerRows))
 	require.NoError(s.t, s.runCommand(newFlush()))
+}
+
+func restartPrimary(u *unittest.Unit) {
+	stopped := getPrimary(u)
+	stopped.Stop()
+	u.Converge()
+	stopped.Start()
+	u.Converge()
 }
 
 func TestLayeredWritesAreRedirected(t *testing.T) {
@@ -86,4 +95,35 @@ func TestLayerCommandsObeyTheReservation(t *testing.T) {
 	_, rows, err := successor.GetLayers(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, rows, layerRows)
+}
+
+// Each replica serves twice, so a cache from its first period as the primary would show.
+func TestLayersSurviveFailoversToALargerReplica(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	reserveUnit(t, u).createLayers()
+	larger := u.Processes[1-u.Record.PrimaryIndex]
+	larger.Stop()
+	larger.Settings.DataDirectory, larger.Settings.Size = t.TempDir(), larger.Settings.Size+64*config.MiB
+	larger.Start()
+	u.Converge()
+	for round := range 4 {
+		registerKey(t, u, 1).saveBlocks(getLayerBlock(headHandle, round), 1, byte(round+1))
+		restartPrimary(u)
+		host := logIn(t, u, 1)
+		for blockIndex := range round + 1 {
+			host.requireBlocks(getLayerBlock(headHandle, blockIndex), 1, byte(blockIndex+1))
+		}
+		host.Close()
+	}
+}
+
+func TestEmptyReplicaReceivesTheLayers(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	leader := reserveUnit(t, u)
+	leader.createLayers()
+	leader.saveBlocks(getLayerBlock(headHandle, 0), 8, 1)
+	wipeDisk(t, u.Processes[1-u.Record.PrimaryIndex])
+	u.Converge()
+	restartPrimary(u)
+	registerKey(t, u, 1).requireBlocks(getLayerBlock(headHandle, 0), 8, 1)
 }
