@@ -4,7 +4,6 @@ Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what 
 
 | Feature | Switch | Decision |
 |---|---|---|
-| Metadata archive | `FENCEFS_METADATA_ARCHIVE=1` on every server | [metadata-archive](decisions/metadata-archive.md) |
 | Ring engine | `store_engine = "ring"`; in tests `FENCEFS_TEST_STORE_ENGINE=ring` | [ring-engine](decisions/ring-engine.md), [ring-speed](decisions/ring-speed.md) |
 | Record replication | `mirror_records = true`; in tests also `FENCEFS_TEST_MIRROR_RECORDS=1` | [record-replication](decisions/record-replication.md) |
 
@@ -20,16 +19,11 @@ It is on for the cluster's own units ([decision](decisions/wait-for-writers.md))
 
 ## The archive
 
-1. If every member rejects overwrites, a discard waits: `TestFullDiskKeepsCompletedWrites`, `TestRejectedWritesAreNotReadAfterATakeover` and `TestModelWithAFullDisk` hang. `checkArchiveAccepts` probes only third-party members.
-   Two of those tests require the discard to succeed, which the archive's rules forbid there. A second unit in the tests hid the hang, and was reverted. A really full ext4 works.
-2. `TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation/write` failed in its one run, perhaps because it takes the archive's flush for its own.
-   The mutation of `TestPairRecoversIfSecondaryFailsWhilePrimaryWaitsForItsDisk` no longer triggers.
-3. Never run with it: `test/interop`, the kernel scripts, `bench --random-faults`, third-party units under load, and metadata of gigabytes.
-4. Seven scripts call `keep_reuse_log()`, so they test only the inference. `restore_undoes_unrecorded_host_removal` and `backup_blocks_discard --stopped` cannot pass, because no unit is up.
-5. The reuse log's writer (`units/{frees,moves,reusewriter}.go`) and `metadata/restore_storage.go` are not yet confined to the packages of old backups.
-6. `image delete` succeeds while no unit can archive it, so a restore can undo it. Decide whether it should wait instead. `checkSpaceIsReleased` in `test/cluster` accepts every undone deletion, and should accept only those.
-7. To switch it on, change `startArchive`, and rewrite the restore in the manual and the advice of `recover`. The upgrade steps: a backup rolls forward, unless `--discard-later-changes` is given;
-   an unreachable unit needs `--lost-unit`; capacity excludes the areas; changes wait or fail while no unit can archive; a backup from before the archive is refused if no archive is readable.
+It is on ([decision](decisions/metadata-archive.md)).
+
+1. The reuse log's writer (`units/{frees,moves,reusewriter}.go`) and `metadata/restore_storage.go` are not yet confined to the packages of old backups.
+2. Tests of the reuse log remove the protection `start-archive` in a `mutation` build. Those include the hung-disk tests of `test/faults/replica_membership_test.go`.
+3. Never run with it: third-party units under load, and metadata of gigabytes.
 
 ## The ring
 
