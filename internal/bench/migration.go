@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench/host"
 	"github.com/fencefs/fencefs/internal/bench/wait"
 	"github.com/fencefs/fencefs/internal/history"
@@ -69,6 +71,8 @@ type successor struct {
 	// openLatency is how long its open took, if that counts as part of the move.
 	openLatency time.Duration
 	opening     host.Reply
+	// openTime is when its open began.
+	openTime time.Time
 }
 
 // moveImage makes destination the owner of an image that the caller has claimed.
@@ -99,7 +103,7 @@ func (r *runner) openSuccessor(ctx context.Context, claimed *image, destination 
 			return next, fmt.Errorf("%s is still refused image %s", getHostName(destination), claimed.Name)
 		}
 	}
-	next.Handle = next.opening.Handle
+	next.Handle, next.openTime = next.opening.Handle, startTime
 	if kind.isTakeover() {
 		next.openLatency = time.Since(startTime)
 	}
@@ -128,14 +132,14 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor
 		r.placement.update(func() { r.placement.refusedMigrationCount++ })
 		return nil
 	}
-	previous := claimed.owner
+	previous, hasReturnedLayout := claimed.owner, false
 	if !kind.isTakeover() {
 		reply, err := r.executeVerbs(ctx, previous, host.Stop)
 		if err != nil {
 			return err
 		}
 		if reply.WasKilled {
-			kind = takeover
+			kind, hasReturnedLayout = takeover, r.hasReturnedLayout(ctx, claimed, next)
 		}
 	}
 	claimed.predecessors = append(claimed.predecessors, previous)
@@ -161,11 +165,21 @@ func (r *runner) switchOwner(ctx context.Context, claimed *image, next successor
 		}
 		return r.moveImage(ctx, claimed, destinations[0], takeover)
 	}
-	r.recordMove(previous, next.Attachment, kind, next.openLatency+reply.Latency)
+	r.recordMove(previous, next.Attachment, kind, next.openLatency+reply.Latency, hasReturnedLayout)
 	return r.supersedePredecessors(ctx, claimed, time.Now().Add(retirementDelay))
 }
 
-func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, latency time.Duration) {
+// hasReturnedLayout reports whether the killed owner of an image outlived the start of next's open, which recalls
+// its layout, and the leader shows that it has taken no other since. Such an owner cannot write, and needs no fence.
+func (r *runner) hasReturnedLayout(ctx context.Context, claimed *image, next successor) bool {
+	if source := r.placement.getHost(claimed.owner.HostIndex); source.isDisabled && source.disableTime.Before(next.openTime) {
+		return false
+	}
+	details, err := admin.GetImage.Call(ctx, r.admin, admin.NameRequest{Name: claimed.Name})
+	return err == nil && !slices.ContainsFunc(details.Layouts, func(layout admin.Layout) bool { return len(layout.WriteRanges) > 0 })
+}
+
+func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, latency time.Duration, hasReturnedLayout bool) {
 	p := r.placement
 	p.update(func() {
 		switch {
@@ -173,7 +187,7 @@ func (r *runner) recordMove(previous, next host.Attachment, kind moveKind, laten
 			if p.takeoverLatency.Record(latency); !p.images[next.Image.Index].isInvolved {
 				p.uninvolvedTakeoverLatency.Record(latency)
 			}
-			if source := p.hosts[previous.HostIndex]; source.isDisabled && time.Since(source.disableTime) > latency {
+			if source := p.hosts[previous.HostIndex]; source.isDisabled && time.Since(source.disableTime) > latency && !hasReturnedLayout {
 				p.forcedTakeovers = append(p.forcedTakeovers, history.Takeover{Image: next.Image.ID, OldEpoch: previous.Epoch, NewEpoch: next.Epoch})
 			}
 		case kind == handoff && time.Now().After(r.origin):
