@@ -27,6 +27,8 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
 	mux.Handle("POST "+control.SyncPath, newChangeHandler(u, u.syncDisk))
+	mux.Handle("POST "+control.VerifyPath, newChangeHandler(u, u.requestVerification))
+	mux.Handle("POST "+control.ConvertPath, newChangeHandler(u, u.convertStore))
 	return mux
 }
 
@@ -90,6 +92,7 @@ func (u *unit) getStatus() control.Status {
 	status.RestorePoints, status.AssignedDesignator = u.state.Shared.RestorePoints, u.state.AssignedDesignator
 	status.NewestTerm, status.HighestKey = u.state.Shared.Keys.Term, u.state.Shared.Keys.GetHighestKey()
 	status.QuarantineReason, status.SkippedCounters = u.getQuarantineReasonLocked(), u.state.Shared.SkippedCounters
+	status.Engine, status.Conversion = string(u.conversion.engine), u.conversion.getStatus()
 	status.IsIntactOldCopy = u.isIntactOldCopyLocked()
 	if status.Mirror.State == control.MirrorUnassigned {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary

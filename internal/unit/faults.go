@@ -27,6 +27,7 @@ type faultState struct {
 	disk                             *slowDisk
 	landings                         *landingRecord
 	hostGate, serverGate, mirrorGate *netfault.Gate
+	controls                         http.Handler
 
 	isQueueHeld atomic.Bool
 	isPowerCut  atomic.Bool
@@ -58,7 +59,8 @@ func (u *unit) enableFaults(isNew bool) error {
 }
 
 func (u *unit) mountFaultControls() {
-	mux := u.node.Mux
+	mux := http.NewServeMux()
+	u.faults.controls = mux
 	mux.Handle(control.HostGatePath, u.faults.hostGate)
 	mux.Handle(control.ServerGatePath, u.faults.serverGate)
 	mux.Handle(control.MirrorGatePath, u.faults.mirrorGate)

@@ -26,6 +26,11 @@ func (u *unit) assumeRole(request *control.ReconcileRequest) error {
 	case next != current:
 		u.resign()
 		u.setAssignment(next)
+		if request.DiscardsStore {
+			if err := u.discardStore(); err != nil {
+				return err
+			}
+		}
 		if err := u.prepareForStream(request.Identity.Designator); err != nil {
 			u.failStorage(err)
 			return err

@@ -9,7 +9,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net/http"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/config"
@@ -26,30 +29,73 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 
 // RunOnDisk is Run with the store on simulatedDisk, unless that is nil.
 func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk) error {
-	runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer stop(nil)
-	u, err := openUnit(settings, node, simulatedDisk, stop)
-	if err != nil {
-		return err
+	var running atomic.Pointer[unit]
+	mountMonitoring(node, &running)
+	for conversionError := error(nil); ; {
+		runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+		u, err := openUnit(settings, node, simulatedDisk, stop)
+		if err != nil {
+			stop(nil)
+			return errors.Join(conversionError, err)
+		}
+		u.conversion.recordFailure(conversionError)
+		err = u.serve(ctx, runContext, &running)
+		cause := context.Cause(runContext)
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case !errors.Is(cause, errDiscardStore) && !errors.Is(cause, errCopyStore):
+			return cause
+		case err != nil:
+			return err
+		}
+		if conversionError = u.replaceStore(ctx, cause); conversionError != nil {
+			node.Logger.Error("cannot convert the store", "error", conversionError)
+		}
 	}
+}
 
+// mountMonitoring serves the metrics, the readiness and the fault controls of whichever unit is running.
+func mountMonitoring(node *daemon.Node, running *atomic.Pointer[unit]) {
+	node.Registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		if u := running.Load(); u != nil {
+			u.newCollector().Collect(metrics)
+		}
+	}))
+	node.SetReadinessCheck(func(ctx context.Context) error {
+		if u := running.Load(); u != nil {
+			return u.checkReadiness(ctx)
+		}
+		return errors.New("starting")
+	})
+	node.Mux.HandleFunc("/faults/", func(writer http.ResponseWriter, request *http.Request) {
+		if u := running.Load(); u != nil && u.faults.controls != nil {
+			u.faults.controls.ServeHTTP(writer, request)
+		} else {
+			http.NotFound(writer, request)
+		}
+	})
+}
+
+// serve runs u until ctx or runContext ends, and closes it.
+func (u *unit) serve(ctx, runContext context.Context, running *atomic.Pointer[unit]) error {
 	var group errgroup.Group
 	if err := u.startServices(runContext, &group); err != nil {
-		stop(err)
+		u.stop(err)
+	} else {
+		running.Store(u)
 	}
 	select {
 	case <-runContext.Done():
 	case <-ctx.Done():
 		u.waitForSwitchover(runContext)
-		stop(nil)
+		u.stop(nil)
 	}
 	u.faults.disk.setLatency(0)
 	u.shutDown()
-	err = errors.Join(group.Wait(), u.closeStorage())
-	if ctx.Err() == nil {
-		return context.Cause(runContext)
-	}
-	return err
+	err := group.Wait()
+	running.Store(nil)
+	return errors.Join(err, u.closeStorage())
 }
 
 func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
@@ -62,13 +108,12 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 	group.Go(func() error { u.watchdog.Run(ctx); return nil })
 	group.Go(func() error { u.retryLogRecovery(ctx); return nil })
 	group.Go(func() error { u.scrubPeriodically(ctx); return nil })
+	group.Go(func() error { u.runVerifications(ctx); return nil })
 	if !u.settings.Standalone {
 		if err := u.startClusterServices(ctx, group); err != nil {
 			return err
 		}
 	}
-	u.node.Registry.MustRegister(u.newCollector())
-	u.node.SetReadinessCheck(u.checkReadiness)
 	u.node.Logger.Info("unit is listening", "address", listener.Addr(), "target_name", u.settings.TargetName, "size", u.settings.Size)
 	return nil
 }

@@ -78,6 +78,8 @@ type durableState struct {
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
 	// Divergence is that of a primary at its orderly stop. It is removed once the replica serves or is in sync again.
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
+	// HasBegunConversion means that the store may have another engine than store_engine names.
+	HasBegunConversion bool `json:"has_begun_conversion,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
 	ScrubTime   time.Time         `json:"scrub_time,omitzero"`
 	ScrubOffset base.DeviceOffset `json:"scrub_offset,omitempty"`

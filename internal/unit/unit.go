@@ -76,6 +76,7 @@ type unit struct {
 	receiptKey     control.ReceiptKey
 	initiators     map[string]control.Initiator
 	writableRanges map[base.Key]rangeSet
+	conversion     conversionState
 }
 
 func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk, stop context.CancelCauseFunc) (*unit, error) {
@@ -94,7 +95,7 @@ func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.Simul
 		state:     state,
 		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
-	u.store, err = store.Open(store.Options{
+	err = u.openStore(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, "store"),
 		Size:       uint64(settings.Size),
 		ExtraSize:  layer.GetStoreSize(uint64(settings.Size)) - uint64(settings.Size),

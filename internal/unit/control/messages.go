@@ -54,6 +54,9 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
+	// Engine is that of the store. Releases up to 0.3.0 do not report it.
+	Engine     string           `json:"engine,omitempty"`
+	Conversion ConversionStatus `json:"conversion,omitzero"`
 	// AssignedDesignator is that of the unit whose secondary a leader last made it, so that unit may overwrite it.
 	AssignedDesignator Designator `json:"assigned_designator,omitzero"`
 	// History is that of the leaders that the unit obeys. It means nothing while NewestTerm is 0.
@@ -175,6 +178,8 @@ type ReconcileRequest struct {
 	HighestKey base.Key `json:"highest_key"`
 	// Mirror is the zero value for a unit that was never mirrored.
 	Mirror MirrorAssignment `json:"mirror"`
+	// DiscardsStore makes a secondary that is not in sync start again with an empty ring, unless it has that engine.
+	DiscardsStore bool `json:"discards_store,omitempty"`
 	// PermitsRecords lets a primary offer record replication to its secondary.
 	PermitsRecords bool `json:"permits_records,omitempty"`
 }

@@ -38,8 +38,13 @@ func (v *Volume) synchronizeChunk(ctx context.Context, link *link, chunk base.De
 	if v.readWithRepair(buffer, chunk.Start, v.repairBlock) != nil {
 		return link.protocol.copyChunk(ctx, chunkContent{extent: chunk, data: buffer})
 	}
-	digest := sha256.Sum256(buffer)
-	comparison := stream.NewRangeMessage(stream.TypeCompare, chunk)
+	return compareChunk(ctx, link, content)
+}
+
+// compareChunk copies the intact content to the secondary, unless that has the same.
+func compareChunk(ctx context.Context, link *link, content chunkContent) error {
+	digest := sha256.Sum256(content.data)
+	comparison := stream.NewRangeMessage(stream.TypeCompare, content.extent)
 	comparison.Payload = digest[:]
 	if reply, err := link.call(comparison); err != nil || reply.Value == 1 {
 		return err
