@@ -31,6 +31,7 @@
 | [hold-writes](decisions/hold-writes.md) | Holding writes until their sync |
 | [image-ownership](decisions/image-ownership.md) | Image ownership |
 | [iscsi-target](decisions/iscsi-target.md) | The unit's command path |
+| [layer-engine](decisions/layer-engine.md) | Snapshots in a unit: redirect on write, its journal and its pages |
 | [linux-client-pages-and-probes](decisions/linux-client-pages-and-probes.md) | Whole pages, probes, times and errors of the stock Linux client |
 | [linux-client](decisions/linux-client.md) | Keeping the promises for the stock Linux client |
 | [linux-write-layouts](decisions/linux-write-layouts.md) | Write layouts for Linux only on direct opens |

@@ -54,6 +54,15 @@ So the source had most likely returned its layouts at the destinations' opens, a
 
 The non-test code of `internal/agent` has 6,618 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard is a [heuristic](decisions/mirror-onto-its-source.md); snapshots would make it exact.
 
+## The layer engine
+
+1. Its speed was measured only on a busy machine, without iSCSI or a mirror. Still to show: 80% of the plain rate over 8 GiB for 60 s, reads within 10% at 1 and 100 snapshots, and recovery under 300 ms from a cold store.
+2. A lone write to a region without a page writes five blocks. [layer-engine](decisions/layer-engine.md) has two untried savings.
+3. The pool's limit is the unit's size, whatever its extents take. Only a full disk stops first writes sooner.
+4. No command gives up a corrupt page. A directory that the store returns as zeros without an error reads as home, and only CHECK LAYERS notices.
+5. The injected full disk also rejects overwrites, unlike a real one. The journal's write then fails, and with it every flush and preempt of that unit.
+6. Its test of the stored format compares a checksum. The release needs a stored sample to open, as the other formats have.
+
 ## What snapshots must respect
 
 - A rollback calls `revokeAllAttachments` with a cause other than `CauseForce`, which raises the image's generation.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -43,12 +45,14 @@ func (e *engine) visitRegions(ranges []base.DeviceRange, checkAbort AbortCheck, 
 }
 
 func (r lockedRegion) loadAllPages() error {
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
 	for index := range r.pages {
-		if err := r.loadPage(&r.pages[index]); err != nil {
-			return err
+		if p := &r.pages[index]; p.block == nil {
+			group.Go(func() error { return r.loadPage(p) })
 		}
 	}
-	return nil
+	return group.Wait()
 }
 
 func (e *engine) Reset(extent base.DeviceRange) error {

@@ -89,37 +89,6 @@ func TestScatteredOverwritesTakeLittleSpaceAndReturnIt(t *testing.T) {
 	require.Equal(t, device.countAllocatedBytes(t, ranges[0]), changedCount*blockSize)
 }
 
-func TestDeletionLetsWritesResumeOnAFullRing(t *testing.T) {
-	const unitSize, blockCount = 256 << 20, 4096
-	disk := ring.NewSimulatedDisk()
-	f, _ := newRingFixture(t, unitSize, disk, layer.Tuning{})
-	for index := range uint64(blockCount) {
-		f.writeValue(1, index, 1)
-	}
-	f.setLayer(2, 1, base.LayerLive)
-	for index := range uint64(blockCount) {
-		f.writeValue(2, index, 2)
-	}
-	f.flush()
-	disk.SetAvailableBytes(0)
-	index, err := uint64(blockCount), error(nil)
-	for ; err == nil; index++ {
-		err = f.Write(newBlock(2), getAddress(2, index))
-	}
-	require.ErrorIs(t, err, store.ErrNoSpace)
-	f.flush()
-	f.reopen()
-	f.expectValue(1, blockCount-1, 1)
-	f.expectValue(2, index-2, 2)
-
-	f.deleteLayer(1, 0, []base.DeviceRange{{End: unitSize}})
-	for step := range uint64(blockCount / 4) {
-		f.writeValue(2, index+step, 3)
-	}
-	f.flush()
-	f.expectConsistent()
-}
-
 const benchmarkGuestCount = 4
 
 // runGuests calls access b.N times in all, with random block indexes below blockCount. Each guest has its own blocks.
