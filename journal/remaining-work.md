@@ -52,7 +52,9 @@ So the source had most likely returned its layouts at the destinations' opens, a
 
 ## The agent
 
-The non-test code of `internal/agent` has 6,618 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard is a [heuristic](decisions/mirror-onto-its-source.md); snapshots would make it exact.
+The non-test code of `internal/agent` has about 6,850 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 476, the table of resent writes 287 and the log of stalls 136; all three are new.
+The guard refuses a destination only on a proof, but a [recognition of requests](decisions/mirror-onto-its-source.md#asking-the-source) still selects what waits; keeping the old data until the source ends would replace it.
+Its calls to the source's agent add to each NBD handoff of a QEMU, which is not timed. Only its author has tried to break it.
 
 ## The layer engine
 
