@@ -138,6 +138,7 @@ func (n *inode) waitForCalls() {
 // invalidateExtents removes fileRange from the cache, and from the replies that are on their way.
 func (n *inode) invalidateExtents(fileRange base.FileRange) {
 	n.extents.Remove(fileRange)
+	n.invalidationCount++
 	n.rollback.forgetRange(fileRange)
 	for _, c := range n.calls {
 		c.stale = append(c.stale, fileRange)

@@ -45,6 +45,8 @@ type inode struct {
 	isInvalidated bool
 	// mustRecover is set when a command fails. No request starts until recovery clears it.
 	mustRecover bool
+	// invalidationCount counts the removals from extents: see layoutVersion.
+	invalidationCount uint64
 	// inFlightCount counts SCSI commands and layout commits.
 	inFlightCount int
 	isBusy        bool // Counted in Client.busyInodeCount.

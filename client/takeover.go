@@ -93,6 +93,7 @@ func (n *inode) prepareTake(file *File) {
 	} else {
 		n.extents = nil
 	}
+	n.invalidationCount++
 	n.discards = discardPolicy{}
 	n.prefetch.reset()
 	n.invalidateRoles()

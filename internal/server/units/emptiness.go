@@ -3,7 +3,6 @@ package units
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
-	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
@@ -33,7 +31,7 @@ func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint
 			blocks := base.DeviceRange{Start: offset, End: min(offset+reuselog.MaxReadSize, mappedEnd)}
 			group.Go(func() error { return checkBlocksEmpty(ctx, session, blocks) })
 			offset = blocks.End
-		} else if runEnd, isDeallocated := readProvisioningRun(ctx, session, base.DeviceRange{Start: offset, End: end}); isDeallocated {
+		} else if runEnd, isDeallocated := session.ReadProvisioningRun(ctx, base.DeviceRange{Start: offset, End: end}); isDeallocated {
 			offset = runEnd
 		} else {
 			mappedEnd = runEnd
@@ -43,20 +41,6 @@ func checkEmpty(ctx context.Context, session *initiator.Session, deviceSize uint
 		return err
 	}
 	return fmt.Errorf("only the first %d of its %d bytes could be read in time, and the rest may hold data; pass --overwrite to erase it", offset, deviceSize)
-}
-
-// readProvisioningRun returns the first run of blocks from GET LBA STATUS (SBC-4), or all of them as mapped if the target gives none.
-func readProvisioningRun(ctx context.Context, session *initiator.Session, blocks base.DeviceRange) (end base.DeviceOffset, isDeallocated bool) {
-	const replySize, deallocated = 24, 1
-	reply, err := session.Query(ctx, scsi.NewGetLBAStatus(blocks.Start.LBA(), replySize), replySize, replySize)
-	if err != nil {
-		return blocks.End, false
-	}
-	run := base.NewRange(base.DeviceOffset(binary.BigEndian.Uint64(reply[8:])*base.SectorSize), uint64(binary.BigEndian.Uint32(reply[16:]))*base.SectorSize)
-	if run.Start > blocks.Start || run.End <= blocks.Start {
-		return blocks.End, false
-	}
-	return min(run.End, blocks.End), reply[20]&0x0f == deallocated
 }
 
 // checkBlocksEmpty also accepts the empty record that an interrupted addition has left.
