@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,8 @@ type handshake struct {
 	clientFlags          uint32
 	hasStructuredReplies bool
 	hasAllocationContext bool
+	bitmapNames          []string // In the order of their context ids.
+	bitmaps              []Bitmap
 	device               Device     // Set when the phase ends.
 	export               Properties // What the client was told.
 }
@@ -112,7 +115,7 @@ func (h *handshake) addError(reply optionReply, message string) {
 // handleOption answers one option. An error ends the connection.
 func (h *handshake) handleOption(ctx context.Context, data []byte) error {
 	if h.option == optionSetMetaContext {
-		h.hasAllocationContext = false // Even if the option fails.
+		h.hasAllocationContext, h.bitmapNames = false, nil // Even if the option fails.
 	}
 	switch {
 	case h.option == optionExportName && data == nil:
@@ -137,12 +140,15 @@ func (h *handshake) handleOption(ctx context.Context, data []byte) error {
 	case h.option == optionInfo || h.option == optionGo:
 		h.handleInfo(ctx, decoder{data: data})
 	default:
-		h.handleMetaContext(decoder{data: data})
+		h.handleMetaContext(ctx, decoder{data: data})
 	}
 	return nil
 }
 
 func (h *handshake) openDevice(ctx context.Context, name string) (Properties, error) {
+	if err := h.openBitmaps(ctx, name); err != nil {
+		return Properties{}, err
+	}
 	device, err := h.exports.OpenDevice(ctx, name)
 	if err != nil {
 		return Properties{}, err
@@ -209,29 +215,40 @@ func (h *handshake) handleInfo(ctx context.Context, d decoder) {
 	h.addReply(replyAck, nil)
 }
 
-func (h *handshake) handleMetaContext(d decoder) {
-	isList := h.option == optionListMetaContext
-	d.takeString() // The export name: every export has the same context.
-	queryCount := d.takeInteger(4)
-	isMatched := isList && queryCount == 0
-	for ; queryCount > 0 && !d.isTruncated; queryCount-- {
-		query := d.takeString()
-		isMatched = isMatched || query == allocationContextName || isList && query == "base:"
+func (h *handshake) handleMetaContext(ctx context.Context, d decoder) {
+	isList, export := h.option == optionListMetaContext, d.takeString()
+	var queries []string
+	for count := d.takeInteger(4); count > 0 && !d.isTruncated; count-- {
+		queries = append(queries, d.takeString())
 	}
-	if !d.isConsumed() {
+	switch {
+	case !d.isConsumed():
 		h.addError(replyErrorInvalid, "lengths of the name and the queries do not match the option length")
 		return
+	case !isList && !h.hasStructuredReplies:
+		h.addError(replyErrorInvalid, "metadata contexts require structured replies")
+		return
 	}
-	var contextID uint32
-	if !isList {
-		if !h.hasStructuredReplies {
-			h.addError(replyErrorInvalid, "metadata contexts require structured replies")
-			return
+	bitmapNames, err := h.matchBitmaps(ctx, export, queries, isList)
+	if err != nil {
+		h.addError(replyErrorUnknown, err.Error())
+		return
+	}
+	hasAllocation := slices.Contains(queries, allocationContextName) || isList && (len(queries) == 0 || slices.Contains(queries, "base:"))
+	addContext := func(id uint32, name string) {
+		if isList {
+			id = 0
 		}
-		h.hasAllocationContext, contextID = isMatched, allocationContextID
+		h.addReply(replyMetaContext, append(bigEndian.AppendUint32(nil, id), name...))
 	}
-	if isMatched {
-		h.addReply(replyMetaContext, append(bigEndian.AppendUint32(nil, contextID), allocationContextName...))
+	if hasAllocation {
+		addContext(allocationContextID, allocationContextName)
+	}
+	for index, name := range bitmapNames {
+		addContext(firstBitmapContextID+uint32(index), bitmapContextPrefix+name)
+	}
+	if !isList {
+		h.hasAllocationContext, h.bitmapNames = hasAllocation, bitmapNames
 	}
 	h.addReply(replyAck, nil)
 }

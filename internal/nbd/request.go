@@ -1,7 +1,6 @@
 package nbd
 
 import (
-	"cmp"
 	"syscall"
 
 	"github.com/fencefs/fencefs/internal/block"
@@ -94,32 +93,16 @@ func (r *request) encodeReply() {
 }
 
 func (r *request) encodeChunkHeader(chunkType uint16, length int) {
-	r.header = bigEndian.AppendUint32(r.header[:0], magicStructuredReply)
-	r.header = bigEndian.AppendUint16(r.header, flagDone)
+	r.header = r.header[:0]
+	r.appendChunkHeader(flagDone, chunkType, length)
+}
+
+func (r *request) appendChunkHeader(flags, chunkType uint16, length int) {
+	r.header = bigEndian.AppendUint32(r.header, magicStructuredReply)
+	r.header = bigEndian.AppendUint16(r.header, flags)
 	r.header = bigEndian.AppendUint16(r.header, chunkType)
 	r.header = bigEndian.AppendUint64(r.header, r.cookie)
 	r.header = bigEndian.AppendUint32(r.header, uint32(length))
-}
-
-func (r *request) completeBlockStatus(regions []Region, errno Errno) {
-	if errno != Success || len(regions) == 0 {
-		r.reply(cmp.Or(errno, EINVAL))
-		return
-	}
-	if r.flags&flagRequestOne != 0 {
-		regions = regions[:1]
-	}
-	r.encodeChunkHeader(chunkBlockStatus, 4+8*len(regions))
-	r.header = bigEndian.AppendUint32(r.header, allocationContextID)
-	for _, region := range regions {
-		var state uint32
-		if region.IsHole {
-			state = stateHole | stateZero
-		}
-		r.header = bigEndian.AppendUint32(r.header, uint32(region.Length))
-		r.header = bigEndian.AppendUint32(r.header, state)
-	}
-	r.replies.add(r)
 }
 
 func (r *request) allocateData() {

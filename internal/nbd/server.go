@@ -1,5 +1,5 @@
 // Package nbd is a server for the fixed newstyle Network Block Device protocol,
-// with structured replies and base:allocation block status.
+// with structured replies and the block status of base:allocation and of dirty bitmaps.
 //
 // It passes a Device every request that one socket read delivered, and answers
 // the requests that completed meanwhile in one socket write.
@@ -80,6 +80,7 @@ func Serve(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryBu
 	defer context.AfterFunc(ctx, closeSocket)()
 
 	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
+	defer h.closeBitmaps()
 	err := h.negotiate(ctx)
 	if err == nil {
 		socket.MoveToLoop()

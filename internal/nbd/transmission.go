@@ -181,14 +181,6 @@ func (t *transmission) serveRequest(ctx, waitContext context.Context) error {
 	return nil
 }
 
-func (t *transmission) serveBlockStatus(ctx context.Context, r *request) {
-	regions, errno := t.device.ListRegions(ctx, r.Offset, r.Length)
-	// A client resends an unanswered request to a restarted server, but reports an error.
-	if ctx.Err() == nil {
-		r.completeBlockStatus(regions, errno)
-	}
-}
-
 func (t *transmission) validateRequest(command Command, flags uint16, offset, length int64) Errno {
 	allowedFlags, isValid, rangeErrno := uint16(flagFUA), true, EINVAL
 	switch command {
@@ -202,7 +194,7 @@ func (t *transmission) validateRequest(command Command, flags uint16, offset, le
 	case CommandWriteZeroes:
 		allowedFlags, rangeErrno = flagFUA|flagNoHole|flagFastZero, ENOSPC
 	case commandBlockStatus:
-		allowedFlags, isValid = flagFUA|flagRequestOne, t.hasAllocationContext && length > 0
+		allowedFlags, isValid = flagFUA|flagRequestOne, (t.hasAllocationContext || len(t.bitmaps) > 0) && length > 0
 	default:
 		isValid = false
 	}
