@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -21,30 +22,24 @@ const changePollInterval = time.Second
 func newImageExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export NAME FILE",
-		Short: "Copy an image to a sparse raw file",
+		Short: "Copy an image or a snapshot to a sparse raw file",
 		Long: `FILE appears only when it is a complete copy of one state of the image. The holder
 saves its writes and keeps the image. If it writes during the export, the export
-fails: stop or freeze the guest first.`,
+fails: export a snapshot, as IMAGE@SNAP, or stop the guest first.
+
+FILE can be - for standard output. Only the exit status then tells that the copy is complete.`,
 		Example: "  fencefs image export vm1 vm1.raw",
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
 	allowWrites := command.Flags().Bool("allow-writes", false, "accept a copy whose parts are from different times")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
-		output, err := createOutputFile(s.arguments[1], *overwrite)
-		if err != nil {
-			return err
-		}
-		defer output.Discard()
-		export := func(ctx context.Context) error { return s.exportImage(ctx, s.arguments[0], output.File.File) }
-		if *allowWrites {
-			err = export(ctx)
-		} else {
-			err = s.runWhileUnchanged(ctx, s.arguments[0], export)
-		}
-		if err != nil {
-			return err
-		}
-		return output.Commit()
+		return s.writeOutput(s.arguments[1], *overwrite, func(output io.Writer, file *os.File) error {
+			export := func(ctx context.Context) error { return s.exportImage(ctx, s.arguments[0], output, file) }
+			if *allowWrites {
+				return export(ctx)
+			}
+			return s.runWhileUnchanged(ctx, s.arguments[0], export)
+		})
 	})
 }
 
@@ -69,7 +64,7 @@ func (s *session) runWhileUnchanged(ctx context.Context, name string, run func(c
 			if current, err := admin.WatchImage.Call(ctx, s.client, admin.NameRequest{Name: name}); err != nil {
 				return err
 			} else if current != initial {
-				return fmt.Errorf("image %q was written during the export; stop or freeze its guest, or pass --allow-writes for an inconsistent copy", name)
+				return fmt.Errorf("image %q was written during the export; stop or freeze its guest, export a snapshot, or pass --allow-writes for an inconsistent copy", name)
 			}
 		}
 		return nil
@@ -77,7 +72,7 @@ func (s *session) runWhileUnchanged(ctx context.Context, name string, run func(c
 	return group.Wait()
 }
 
-func (s *session) exportImage(ctx context.Context, name string, destination *os.File) error {
+func (s *session) exportImage(ctx context.Context, name string, output io.Writer, file *os.File) error {
 	return s.runWithClient(ctx, "", func(connection *client.Client) error {
 		image, err := connection.Open(ctx, name, client.OpenOptions{ReadOnly: true})
 		if err != nil {
@@ -85,6 +80,9 @@ func (s *session) exportImage(ctx context.Context, name string, destination *os.
 		}
 		progress := newProgressBar(s.stderr, "exporting "+name)
 		defer progress.finish()
-		return transfer.Export(ctx, destination, image, progress.update)
+		if file == nil {
+			return transfer.ExportStream(ctx, output, image, progress.update)
+		}
+		return transfer.Export(ctx, file, image, progress.update)
 	})
 }

@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"path/filepath"
 	"strings"
 
@@ -14,7 +18,6 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
-	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/transfer"
 )
@@ -22,36 +25,90 @@ import (
 type importOptions struct {
 	isRaw, overwrite bool
 	force            *bool
+	expectedSize     config.Size
 }
 
 func newImageImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE NAME",
-		Short: "Create an image from a raw file or block device",
+		Short: "Create an image from a raw file, a block device or a pipe",
 		Long: `Holes and zeros take no space. The image gets its name only when all of it is
 saved, so an interrupted import leaves any existing image as it was. So does an
 import whose FILE is written meanwhile: FILE is read twice to find that out.
 
+FILE can be - for standard input. A pipe does not tell whether its writer has
+failed, so pass --size, or check that writer's exit status.
+
 A qcow2, VMDK, compressed or archive file is refused, with the step that converts it.`,
-		Example: "  fencefs image import debian.raw vm1",
+		Example: "  fencefs image import debian.raw vm1\n  rbd export vm2 - | fencefs image import - vm2",
 	}
 	var options importOptions
 	command.Flags().BoolVar(&options.isRaw, "raw", false, "copy FILE byte for byte, whatever its format")
 	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "replace the image NAME, unless it is attached")
+	command.Flags().VarP(&options.expectedSize, "size", "s", "fail unless FILE has exactly this size")
 	options.force = addForceFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		if s.arguments[0] == standardStream {
+			return s.importStream(ctx, s.arguments[1], options)
+		}
 		source, err := transfer.OpenSource(s.arguments[0])
 		if err != nil {
 			return err
 		}
-		return errors.Join(s.importImage(ctx, source, s.arguments[1], options), source.Close())
+		return errors.Join(s.importFile(ctx, source, s.arguments[1], options), source.Close())
 	})
 }
 
-// importImage fills a temporary image and renames it.
-func (s *session) importImage(ctx context.Context, source *transfer.Source, name string, options importOptions) (err error) {
-	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite, Force: *options.force}
-	err = cmp.Or(checkSource(source, name, options.isRaw), config.Validate(rename, ""))
+func (s *session) importFile(ctx context.Context, source *transfer.Source, name string, options importOptions) error {
+	err := cmp.Or(options.checkLength(source.Name(), source.Size), checkFormat(source, source.Size, source.Name(), name, options.isRaw))
+	if err != nil {
+		return err
+	}
+	return s.importImage(ctx, name, source.Size, options, func(image *client.File, reportProgress transfer.ProgressFunc) error {
+		return transfer.Import(ctx, image, source, reportProgress)
+	})
+}
+
+func (s *session) importStream(ctx context.Context, name string, options importOptions) error {
+	const headerBytes = 4096
+	input, err := openInput(ctx, standardStream)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	source := bufio.NewReaderSize(input, headerBytes)
+	header, err := source.Peek(headerBytes)
+	if errors.Is(err, io.EOF) {
+		err = options.checkLength(standardStream, int64(len(header)))
+	}
+	if err := cmp.Or(err, checkFormat(bytes.NewReader(header), math.MaxInt64, standardStream, name, options.isRaw)); err != nil {
+		return err
+	}
+	return s.importImage(ctx, name, int64(len(header)), options, func(image *client.File, reportProgress transfer.ProgressFunc) error {
+		length, err := transfer.ImportStream(ctx, image, source, reportProgress)
+		if err != nil {
+			return err
+		}
+		// Some formats have only a trailer.
+		return cmp.Or(options.checkLength(standardStream, length), checkFormat(image, length, standardStream, name, options.isRaw))
+	})
+}
+
+func (o importOptions) checkLength(path string, length int64) error {
+	switch {
+	case length == 0:
+		return fmt.Errorf("%q is empty; use 'fencefs image create' for an empty image", path)
+	case o.expectedSize != 0 && length != int64(o.expectedSize):
+		return fmt.Errorf("%q has %d bytes, but --size is %d bytes", path, length, o.expectedSize)
+	default:
+		return nil
+	}
+}
+
+// importImage calls fill with a temporary image for byteCount bytes, and renames that.
+func (s *session) importImage(ctx context.Context, name string, byteCount int64, options importOptions, fill func(*client.File, transfer.ProgressFunc) error) (err error) {
+	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite, Force: options.force != nil && *options.force}
+	err = config.Validate(rename, "")
 	if err != nil {
 		return err
 	}
@@ -69,8 +126,7 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		if err != nil {
 			return err
 		}
-		size := (source.Size + base.SectorSize - 1) / base.SectorSize * base.SectorSize // Guests address whole sectors.
-		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: size, Shared: isShared})
+		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: transfer.GetImageSize(byteCount), Shared: isShared})
 		if err != nil {
 			return err
 		}
@@ -80,7 +136,7 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 		}
 		progress := newProgressBar(s.stderr, "importing "+name)
 		defer progress.finish()
-		return transfer.Import(ctx, image, source, progress.update)
+		return fill(image, progress.update)
 	})
 	if errors.Is(err, client.ErrNoSpace) {
 		return fmt.Errorf("import %q: %w; add a unit, or delete or trim images", name, client.ErrNoSpace)
@@ -91,19 +147,18 @@ func (s *session) importImage(ctx context.Context, source *transfer.Source, name
 	return err
 }
 
-// checkSource refuses a source whose bytes are not those of a disk.
-func checkSource(source *transfer.Source, name string, isRaw bool) error {
+// checkFormat refuses a source whose bytes are not those of a disk.
+func checkFormat(source io.ReaderAt, size int64, path, name string, isRaw bool) error {
 	const alternative = "or pass --raw to copy its bytes"
-	path := source.Name()
-	switch format, isWrapped := transfer.DetectFormat(source, source.Size); {
-	case source.Size == 0:
-		return fmt.Errorf("%q is empty; use 'fencefs image create' for an empty image", path)
+	switch format, isWrapped := transfer.DetectFormat(source, size); {
 	case isRaw || !isWrapped:
 		return nil
 	case format.Kind == transfer.KindCompressed:
 		return fmt.Errorf("%q is compressed with %s; decompress it first, %s", path, format.Name, alternative)
 	case format.Kind == transfer.KindArchive:
 		return fmt.Errorf("%q is a %s file; extract the disk from it first, %s", path, format.Name, alternative)
+	case path == standardStream:
+		return fmt.Errorf("%q is a %s file, not a raw disk; save it and convert it with qemu-img, %s", path, format.Name, alternative)
 	default:
 		return fmt.Errorf("%q is a %s file, not a raw disk; pass --raw to copy its bytes, or import the result of: qemu-img convert -f %[2]s -O raw %s %s",
 			path, format.Name, quoteQEMUPath(path), quoteQEMUPath(name+".raw"))

@@ -20,7 +20,7 @@ type outputFile struct {
 
 // createOutputFile fails before any data is copied if Commit would refuse path now.
 func createOutputFile(path string, overwrite bool) (output outputFile, err error) {
-	if path == "-" {
+	if path == standardStream {
 		return output, errors.New("standard output is not supported; give the path of a file")
 	}
 	output = outputFile{path: path, overwrite: overwrite}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/fencefs/fencefs/internal/transfer"
 )
 
 const progressRedrawInterval = 100 * time.Millisecond
@@ -27,6 +29,9 @@ func newProgressBar(output io.Writer, description string) progressBar {
 }
 
 func (p progressBar) update(completedBytes, totalBytes int64) {
+	if totalBytes == transfer.UnknownTotal {
+		totalBytes = completedBytes + 1 // The bar shows the count and the rate, and does not finish.
+	}
 	if totalBytes != p.bar.GetMax64() {
 		p.bar.ChangeMax64(max(totalBytes, 1))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,6 +41,15 @@ func (c CLI) TryCLI(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	return captureOutput(c.newCommand(ctx, arguments))
+}
+
+// TryCLIWithInput is TryCLI with input on a pipe as the standard input.
+func (c CLI) TryCLIWithInput(input io.Reader, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	command := c.newCommand(ctx, arguments)
+	command.Stdin = input
+	return captureOutput(command)
 }
 
 // RunCLI is TryCLI for a command that must succeed.

@@ -29,6 +29,9 @@ var (
 	chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 )
 
+// UnknownTotal is the totalBytes of a stream.
+const UnknownTotal = -1
+
 // ProgressFunc receives the bytes copied so far and the bytes to copy. Calls do not overlap.
 type ProgressFunc func(completedBytes, totalBytes int64)
 
@@ -48,9 +51,15 @@ func Export(ctx context.Context, destination *os.File, image *client.File, repor
 	if err := destination.Truncate(size); err != nil {
 		return err
 	}
-	ranges, err := listImageData(ctx, image, size)
+	regions, err := listImageRegions(ctx, image, size)
 	if err != nil {
 		return err
+	}
+	var ranges []base.FileRange
+	for _, region := range regions {
+		if !region.IsHole {
+			ranges = append(ranges, base.NewRange(base.FileOffset(region.Offset), uint64(region.Length)))
+		}
 	}
 	return copyRanges(ctx, destination, image, ranges, reportProgress)
 }
@@ -74,23 +83,19 @@ func listFileData(file *os.File, size int64) (ranges []base.FileRange, err error
 	return ranges, nil
 }
 
-func listImageData(ctx context.Context, image *client.File, size int64) (ranges []base.FileRange, err error) {
+func listImageRegions(ctx context.Context, image *client.File, size int64) (regions []client.Region, err error) {
 	for offset := int64(0); offset < size; {
-		regions, err := image.ListRegions(ctx, offset, size-offset)
+		batch, err := image.ListRegions(ctx, offset, size-offset)
 		if err != nil {
 			return nil, err
 		}
-		if len(regions) == 0 {
+		if len(batch) == 0 {
 			return nil, io.ErrUnexpectedEOF
 		}
-		for _, region := range regions {
-			if !region.IsHole {
-				ranges = append(ranges, base.NewRange(base.FileOffset(region.Offset), uint64(region.Length)))
-			}
-			offset = region.Offset + region.Length
-		}
+		last := batch[len(batch)-1]
+		regions, offset = append(regions, batch...), last.Offset+last.Length
 	}
-	return ranges, nil
+	return regions, nil
 }
 
 func copyRanges(ctx context.Context, destination io.WriterAt, source io.ReaderAt, ranges []base.FileRange, reportProgress ProgressFunc) error {

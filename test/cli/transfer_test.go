@@ -39,7 +39,6 @@ func TestImportAndExportKeepAFileSparse(t *testing.T) {
 	}
 
 	requireFailure(t, cli, "--overwrite", "image", "export", "vm1", source.Name())
-	requireFailure(t, cli, "standard output is not supported", "image", "export", "vm1", "-")
 	path := writeTemporaryFile(t, []byte("old contents"))
 	cli.RunCLI("image", "export", "vm1", path, "--overwrite")
 	var status syscall.Stat_t
