@@ -119,7 +119,7 @@ func (u *unit) cutPower(seed *uint64) error {
 	time.Sleep(powerLossWindow)
 	defer u.shutDown()
 	u.faults.serverGate.Hold()
-	return u.faults.injector.CutPower(*seed)
+	return u.faults.injector.CutPower(*seed, base.DeviceOffset(u.getSize()))
 }
 
 func (u *unit) scrubUnchangedData(ctx context.Context) error {

@@ -63,14 +63,18 @@ type undoRecord struct {
 	data   []byte
 }
 
-// revertSectors writes back all, some or none of the sectors of r.
-func (r undoRecord) revertSectors(random *rand.Rand, write func(sector []byte, offset base.DeviceOffset) error) error {
+// revertSectors writes back all, some or none of the sectors of r. From tearLimit on, the sectors of a block share one decision.
+func (r undoRecord) revertSectors(random *rand.Rand, tearLimit base.DeviceOffset, write func(sector []byte, offset base.DeviceOffset) error) error {
 	lossProbability := [...]float64{1, 1, 0.5, 0.02, 0}[random.IntN(5)]
-	for start := 0; start < len(r.data); start += base.SectorSize {
+	for start, length := 0, base.SectorSize; start < len(r.data); start += length {
+		offset := r.offset + base.DeviceOffset(start)
+		if offset >= tearLimit {
+			length = min(len(r.data)-start, int(blockSize-offset%blockSize))
+		}
 		if random.Float64() >= lossProbability {
 			continue
 		}
-		if err := write(r.data[start:][:base.SectorSize], r.offset+base.DeviceOffset(start)); err != nil {
+		if err := write(r.data[start:][:length], offset); err != nil {
 			return err
 		}
 	}
@@ -108,7 +112,8 @@ func (f *FaultInjector) SetFaults(faults Faults) {
 // CutPower simulates a power loss: each tracked unflushed change is dropped,
 // torn at sector boundaries or kept, as seed decides. The result is made
 // durable, and every later operation fails with ErrFailed.
-func (f *FaultInjector) CutPower(seed uint64) error {
+// No engine tears a block. Hosts must tolerate that, but the layer area from tearLimit on need not.
+func (f *FaultInjector) CutPower(seed uint64, tearLimit base.DeviceOffset) error {
 	f.stateMutex.Lock()
 	f.isPowerCut = true
 	records := f.undoRecords
@@ -117,7 +122,7 @@ func (f *FaultInjector) CutPower(seed uint64) error {
 
 	random := rand.New(rand.NewPCG(seed, 0))
 	for _, record := range slices.Backward(records) {
-		if err := record.revertSectors(random, f.Store.Write); err != nil {
+		if err := record.revertSectors(random, tearLimit, f.Store.Write); err != nil {
 			return err
 		}
 	}

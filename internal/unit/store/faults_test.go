@@ -12,6 +12,7 @@ import (
 func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
 	runOnEachEngine(t, 4<<20, func(t *testing.T, options Options) {
 		m, lostCount := newModel(t, 1, base.DeviceRange{End: 4 << 20}), 0
+		m.tearLimit = 2 << 20
 		for seed := range uint64(4) {
 			withStore(t, options, func(store Store) {
 				lostCount += m.verifyAfterCrash(store)
@@ -23,7 +24,7 @@ func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
 				m.applyChanges(injector, 10)
 				result := make(chan error, 1)
 				injector.Flush(FlushWaiterFunc(func(_ base.FlushCounter, err error) { result <- err }))
-				require.NoError(t, injector.CutPower(seed))
+				require.NoError(t, injector.CutPower(seed, m.tearLimit))
 				if err := <-result; !errors.Is(err, ErrFailed) || !errors.Is(injector.Write(zeroBlock[:], 0), ErrFailed) {
 					t.Errorf("the held flush returned %v; expected it and a later Write to give ErrFailed", err)
 				}

@@ -72,6 +72,7 @@ type model struct {
 	lastVersion uint32
 	counter     base.FlushCounter
 	buffer      []byte
+	tearLimit   base.DeviceOffset // A block below it may be torn.
 }
 
 func newModel(t testing.TB, seed uint64, extent base.DeviceRange) *model {
@@ -136,6 +137,7 @@ func (m *model) verifyAfterCrash(store Store) (lostCount int) {
 		m.t.Fatalf("flush counter fell from %d to %d", m.counter, store.FlushCounter())
 	}
 	require.NoError(m.t, store.Read(m.buffer, m.extent.Start))
+	m.verifyBlocksAreWhole()
 	expected := make([]byte, base.SectorSize)
 	for index, versions := range m.versions {
 		sector, offset := m.buffer[index*base.SectorSize:][:base.SectorSize], m.extent.Start+base.LBA(index).Offset()
@@ -149,6 +151,18 @@ func (m *model) verifyAfterCrash(store Store) (lostCount int) {
 		m.versions[index] = append(versions[:0], version)
 	}
 	return lostCount
+}
+
+// verifyBlocksAreWhole requires equal versions in m.buffer for adjacent sectors of a block that had the same changes.
+func (m *model) verifyBlocksAreWhole() {
+	m.t.Helper()
+	getVersion := func(index int) uint32 { return binary.LittleEndian.Uint32(m.buffer[index*base.SectorSize:]) }
+	for index := 1; index < len(m.versions); index++ {
+		offset := m.extent.Start + base.LBA(index).Offset()
+		if offset >= m.tearLimit && offset%blockSize != 0 && slices.Equal(m.versions[index], m.versions[index-1]) && getVersion(index) != getVersion(index-1) {
+			m.t.Fatalf("a block is torn at offset %d: it has versions %d and %d", offset, getVersion(index-1), getVersion(index))
+		}
+	}
 }
 
 func (m *model) verifyLatest(store Store) {

@@ -79,7 +79,7 @@ func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
 		target, err := openFile(filepath.Join(directory, name), 0)
 		require.NoError(d.t, err)
 		for _, record := range slices.Backward(records) {
-			require.NoError(d.t, record.revertSectors(random, func(sector []byte, offset base.DeviceOffset) error {
+			require.NoError(d.t, record.revertSectors(random, MaxSize, func(sector []byte, offset base.DeviceOffset) error {
 				return target.writeAt(sector, int64(offset))
 			}))
 		}

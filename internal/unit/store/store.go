@@ -15,8 +15,8 @@ import (
 // All methods are safe for concurrent use. Offsets and lengths are multiples
 // of base.SectorSize. A Write or Deallocate is visible to every Read that
 // starts after it returns, and durable once a Flush that started after it has
-// completed. After a crash each sector holds its last durable content, or the
-// content of one later Write or Deallocate. No method retains its buffer.
+// completed. After a crash each block of base.BlockSize bytes holds its last durable content,
+// or its content after one later Write or Deallocate. No method retains its buffer.
 type Store interface {
 	// Size returns the capacity in bytes.
 	Size() uint64
