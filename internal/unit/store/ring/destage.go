@@ -9,6 +9,8 @@ const (
 	destageBufferSize = 2 * segmentSize
 	// maxReadGap unneeded blocks cost about as much to read as one more request.
 	maxReadGap = 4
+	// maxWriteGap overwritten blocks of a sequential run are written home too. That saves a read, a write, and in a new file two extents.
+	maxWriteGap = 16
 )
 
 // destageBatch copies blocks from the log to their homes. It does not verify them: a block
@@ -18,6 +20,15 @@ type destageBatch struct {
 	buffer        []byte
 	bufferedSize  int
 	reads, writes []transfer
+	// neededOffsets are the offsets in the log of the buffered blocks that do not just fill a gap.
+	neededOffsets []int64
+}
+
+// survivor is a change that destaging copies.
+type survivor struct {
+	position position
+	// fillsGap marks a write that is superseded, and is copied only to join the requests of its neighbors.
+	fillsGap bool
 }
 
 // addBlock plans a copy from logOffset. It reports false if the batch is full.
@@ -47,11 +58,11 @@ func (b *destageBatch) addBlock(logFile deviceFile, logOffset int64, homeFile de
 // copyBlocks runs and empties the batch.
 func (e *engine) copyBlocks() error {
 	b := &e.destager.destageBatch
-	reads, writes := b.reads, b.writes
-	b.reads, b.writes, b.bufferedSize = reads[:0], writes[:0], 0
+	reads, writes, neededOffsets := b.reads, b.writes, b.neededOffsets
+	b.reads, b.writes, b.neededOffsets, b.bufferedSize = reads[:0], writes[:0], neededOffsets[:0], 0
 	for _, failed := range readWithRetry(&e.destager.device, reads) {
 		// A read may include unneeded blocks.
-		if slices.ContainsFunc(writes, func(write transfer) bool { return &write.buffer[0] == &failed.buffer[0] }) {
+		if slices.Contains(neededOffsets, failed.offset) {
 			repeatRead := func() error { return getFirstError(readWithRetry(e.device, []transfer{failed})) }
 			if err := e.checkReadError(&e.destager.readFailure, failed.err, repeatRead); err != nil {
 				return err
@@ -72,6 +83,33 @@ func (e *engine) copyBlocks() error {
 	})
 }
 
+// appendSurvivors lists the changes in [start, end) that a round up to roundEnd copies. The caller holds e.mutex.
+func (e *engine) appendSurvivors(survivors []survivor, start, end, roundEnd position) []survivor {
+	var previous *entry
+	gapCount := -1 // The fillers at the end of survivors, or -1 if the next change cannot continue a run.
+	for p, change := range e.log.segments.listChanges(start, end) {
+		isNeeded := e.log.needsDestaging(p, change)
+		continuesRun := gapCount >= 0 && change.kind() == ChangeWrite && change.block() == previous.block()+1
+		if !continuesRun || !isNeeded && (gapCount == maxWriteGap || !e.canFillGap(p, change, roundEnd)) {
+			survivors, gapCount = survivors[:len(survivors)-max(gapCount, 0)], -1
+		}
+		switch previous = change; {
+		case isNeeded:
+			survivors, gapCount = append(survivors, survivor{position: p}), 0
+		case gapCount >= 0:
+			survivors, gapCount = append(survivors, survivor{p, true}), gapCount+1
+		}
+	}
+	return survivors[:len(survivors)-max(gapCount, 0)]
+}
+
+// canFillGap reports whether the superseded write at p has space at home, and is the last change of its block in the round.
+// Copying it then has the same result as if its successor had come after the round.
+func (e *engine) canFillGap(p position, change *entry, roundEnd position) bool {
+	block := change.block()
+	return e.staging != nil && !change.isSuperseded(p, roundEnd) && e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion())
+}
+
 // destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a).
 func (e *engine) destageChanges(start, end position) error {
 	d := &e.destager
@@ -79,18 +117,13 @@ func (e *engine) destageChanges(start, end position) error {
 	var changedFiles []deviceFile
 	var deallocations []deallocation
 	for partStart := start; partStart < end; partStart = partStart.segmentEnd() {
-		d.survivors = d.survivors[:0]
 		e.mutex.Lock()
-		for p, change := range segments.listChanges(partStart, min(end, partStart.segmentEnd())) {
-			if e.log.needsDestaging(p, change) {
-				d.survivors = append(d.survivors, p)
-			}
-		}
+		d.survivors = e.appendSurvivors(d.survivors[:0], partStart, min(end, partStart.segmentEnd()), end)
 		e.mutex.Unlock()
 
 		writtenBytes := uint64(0)
-		for _, p := range d.survivors {
-			change := segments.getEntry(p)
+		for _, next := range d.survivors {
+			change, logOffset := segments.getEntry(next.position), segments.getOffset(next.position)
 			file := e.home.getShard(change.block()).data
 			changedFiles = addFile(changedFiles, file)
 			if change.kind() == ChangeDeallocate {
@@ -100,11 +133,14 @@ func (e *engine) destageChanges(start, end position) error {
 				continue
 			}
 			writtenBytes += blockSize
-			for !d.addBlock(e.logFile, segments.getOffset(p), file, change.block().homeOffset()) {
+			for !d.addBlock(e.logFile, logOffset, file, change.block().homeOffset()) {
 				err := e.copyBlocks()
 				if err != nil {
 					return err
 				}
+			}
+			if !next.fillsGap {
+				d.neededOffsets = append(d.neededOffsets, logOffset)
 			}
 		}
 		e.destagedBytes.Add(writtenBytes)

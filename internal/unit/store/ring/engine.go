@@ -69,6 +69,8 @@ type engine struct {
 	goal                    reclaimGoal
 	refusal                 sizeRefusal
 	incarnation             uint64
+	// sweptRegionCount counts the regions of the sweep in progress, or else of the last.
+	sweptRegionCount int
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
 	// damagedRegions may have a block without a valid entry.

@@ -1,5 +1,7 @@
 package ring
 
+import "math"
+
 const (
 	minPacedDepth, maxPacedDepth = 2, 64
 	// pacedBytesPerRequest is the transfer size that costs a disk about as much as a second request.
@@ -8,9 +10,22 @@ const (
 	fullDepthRequestCount = 8 * aioQueueDepth
 )
 
-// computeDepth doubles from minPacedDepth to maxPacedDepth with each sixth of target that remaining lacks.
-func computeDepth(remaining, target position) int {
-	return min(minPacedDepth<<(6*(target-min(target, remaining))/target), maxPacedDepth)
+// computeDepth grows exponentially from minPacedDepth to maxPacedDepth as margin falls from 1 to 0.
+func computeDepth(margin float64) int {
+	return int(math.Round(minPacedDepth * math.Pow(maxPacedDepth/minPacedDepth, 1-min(max(margin, 0), 1))))
+}
+
+// computeRoundDepth returns the depth of a round of destaging that starts with freeCount slots.
+// It is highest at half of the target, so that the other half lasts until the round has ended.
+func computeRoundDepth(freeCount position, segmentCount int) int {
+	return computeDepth(2*float64(freeCount)/float64(computeFreeTarget(segmentCount)) - 1)
+}
+
+// computeSweepDepth returns the depth at which a sweep, of whose pages pendingFraction is left, ends before destaging needs it.
+func computeSweepDepth(cursors logCursors, segmentCount int, pendingFraction float64) int {
+	const finishFraction = 0.2 // For the syncs and the directory.
+	neededCount := float64(computeSweepWindow(segmentCount)) * (finishFraction + (1-finishFraction)*pendingFraction)
+	return computeDepth((float64(cursors.countSweepMargin()) - float64(computeFreeTarget(segmentCount))) / neededCount)
 }
 
 // pacer chooses how many requests a background step has in the disk at a time, because a commit queues behind them.
@@ -28,11 +43,13 @@ func (p *pacer) selectDepth(head position, neededDepth int) int {
 	return p.depth
 }
 
-// pacedDevice runs the batches of destaging in parts, which grow as the free slots run out.
+// pacedDevice runs the batches of destaging in parts.
 type pacedDevice struct {
 	device
 	engine *engine
 	pacer  pacer
+	// roundDepth is constant within a round, because the free slots fall during each round and rise only at its end.
+	roundDepth int
 }
 
 func (d *pacedDevice) readBatch(transfers []transfer)  { d.runInParts(transfers, d.device.readBatch) }
@@ -41,7 +58,11 @@ func (d *pacedDevice) writeBatch(transfers []transfer) { d.runInParts(transfers,
 func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {
 	for len(transfers) > 0 {
 		cursors, segments := d.engine.getLogSnapshot()
-		budget := d.pacer.selectDepth(cursors.head, computeDepth(cursors.limit-cursors.head, computeFreeTarget(len(segments.list))))
+		neededDepth := d.roundDepth
+		if cursors.limit-cursors.head < computeFreeTarget(len(segments.list))/4 {
+			neededDepth = maxPacedDepth
+		}
+		budget := d.pacer.selectDepth(cursors.head, neededDepth)
 		if budget == maxPacedDepth || d.isMapped() {
 			budget = fullDepthRequestCount
 		}

@@ -7,11 +7,16 @@ const (
 	minSegmentCount = 8
 	// busySegmentCount is the size to which any sustained writes make the log grow, so that the syncs of rounds and sweeps are rare.
 	busySegmentCount = 64
+	// mappedSegmentCount is the size that a log on tmpfs may have however little is stored.
+	mappedSegmentCount = 32
 	// maxSegmentCount, 128 GiB, bounds the index and the time that Open takes to build it.
 	maxSegmentCount      = 1<<positionBits/slotsPerSegment - 1
 	minRoundSegmentCount = 4
-	// slotsPerLiveBlock is the size of a log whose blocks are nearly all overwritten before they reach the tail.
-	slotsPerLiveBlock = 8
+	// slotsPerLiveBlock is the size of a log in which most blocks are overwritten before they reach the tail.
+	// A longer one destages less, but exceeds the range in which a disk with a write cache is fast (journal/decisions/ring-speed.md).
+	slotsPerLiveBlock = 3
+	// slotsPerSweptRegion more slots make the sweeps of a sparse working set rare, for each writes two pages per region.
+	slotsPerSweptRegion = 12
 	// fullDiskLogRatio is the size of the log over the stored data on a nearly full disk. With the table, a store then takes under 1.25 times its data.
 	fullDiskLogRatio = 0.19
 
@@ -31,7 +36,9 @@ type logDemand struct {
 	capacity, storedData, freeSpace uint64
 	// liveBlockCount counts the blocks whose current version is in the log.
 	liveBlockCount int
-	isIdle         bool
+	// sweptRegionCount counts the regions of the last sweep.
+	sweptRegionCount int
+	isIdle, isMapped bool
 	// logRatio is Options.LogRatio.
 	logRatio float64
 }
@@ -46,11 +53,14 @@ func (d logDemand) computeSizeRange() sizeRange {
 	}
 	freeSpace, storedData := float64(d.freeSpace), float64(d.storedData)
 	limit := min(max(freeSpace/2, min(fullDiskLogRatio*storedData, 0.8*freeSpace)), float64(d.capacity))
+	if d.isMapped { // The free space of tmpfs is not free memory.
+		limit = min(limit, max(fullDiskLogRatio*storedData, mappedSegmentCount*segmentStride))
+	}
 	if d.logRatio > 0 {
 		limit = min(limit, d.logRatio*storedData)
 	}
 	limitCount := int(min(limit/segmentStride, maxSegmentCount))
-	usefulCount := max(busySegmentCount, d.liveBlockCount*slotsPerLiveBlock/slotsPerSegment)
+	usefulCount := max(busySegmentCount, (d.liveBlockCount*slotsPerLiveBlock+d.sweptRegionCount*slotsPerSweptRegion)/slotsPerSegment)
 	return sizeRange{max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), max(minSegmentCount, min(2*usefulCount, limitCount))}
 }
 
@@ -63,20 +73,20 @@ func computeFreeTarget(segmentCount int) position {
 // pace, steady. But each ends with three syncs and writes the checkpoint twice, so they grow with the depth and with that.
 func computeRoundLength(segmentCount, depth, checkpointSize int) position {
 	slotCount := max(minRoundSegmentCount*slotsPerSegment*max(1, depth/8), 64*checkpointSize/blockSize)
-	return min(computeFreeTarget(segmentCount)/2, position(slotCount)).segmentStart()
+	return max(slotsPerSegment, min(computeFreeTarget(segmentCount)/4, position(slotCount)).segmentStart())
 }
 
 // countSweepMargin returns how many slots can be written before the log is full unless a sweep ends.
 func (c logCursors) countSweepMargin() position { return c.swept - c.tail + c.limit - c.head }
 
-// computeSweepTarget returns the margin at which a sweep starts, so that it has time to run slowly.
-func computeSweepTarget(segmentCount int) position {
-	return position(segmentCount)*slotsPerSegment/4 + computeFreeTarget(segmentCount)
+// computeSweepWindow returns how many slots can be written from the start of a sweep until destaging needs its end.
+func computeSweepWindow(segmentCount int) position {
+	return position(segmentCount) * slotsPerSegment * 3 / 8
 }
 
 // isSweepDue is false for a short log, whose sweep is quick and starts only when destaging needs it.
 func isSweepDue(cursors logCursors, segmentCount int) bool {
-	return segmentCount > 2*minSegmentCount && cursors.countSweepMargin() < computeSweepTarget(segmentCount) &&
+	return segmentCount > 2*minSegmentCount && cursors.countSweepMargin() < computeSweepWindow(segmentCount)+computeFreeTarget(segmentCount) &&
 		cursors.durable-cursors.swept > position(segmentCount)*slotsPerSegment/4
 }
 

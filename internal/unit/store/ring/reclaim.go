@@ -15,7 +15,7 @@ type destager struct {
 	mutex sync.Mutex
 	destageBatch
 	device            pacedDevice
-	survivors         []position
+	survivors         []survivor
 	allocatedSegments bitset.BitSet
 	readFailure       readFailure
 	// summarized is the end of the segments that have a summary.
@@ -81,7 +81,9 @@ func (e *engine) releaseSpace() bool {
 // freeTail destages one round of swept changes, and shrinks the log towards maxCount segments.
 func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	cursors, segments := e.getLogSnapshot()
-	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), e.destager.device.pacer.depth, e.checkpoints.getSize()), cursors.swept)
+	paced := &e.destager.device
+	paced.roundDepth = computeRoundDepth(cursors.limit-cursors.head, len(segments.list))
+	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), paced.pacer.depth, e.checkpoints.getSize()), cursors.swept)
 	if end > cursors.tail {
 		err = e.destageChanges(cursors.tail, end)
 	}
@@ -103,7 +105,7 @@ func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	return err == nil, err
 }
 
-// summarizeLog is writeSummaries unless the log is mapped. That one is short, and needs none.
+// summarizeLog is writeSummaries unless the log is mapped. Open reads the headers of that one quickly enough.
 func (e *engine) summarizeLog() error {
 	if e.device.isMapped() {
 		return nil

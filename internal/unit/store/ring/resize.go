@@ -11,11 +11,8 @@ type sizeRefusal struct {
 	segmentCount int
 }
 
-// measureSizeRange also updates goal.isOversized. It keeps a mapped log at its minimum: random writes cost nothing extra in memory.
+// measureSizeRange also updates goal.isOversized.
 func (e *engine) measureSizeRange() sizeRange {
-	if e.device.isMapped() {
-		return sizeRange{minSegmentCount, minSegmentCount}
-	}
 	_, availableBytes := e.measureSpace()
 	dataBytes := e.home.measureDataBytes()
 	e.mutex.Lock()
@@ -23,7 +20,8 @@ func (e *engine) measureSizeRange() sizeRange {
 	count := len(e.log.segments.list)
 	demand := logDemand{
 		capacity: e.options.Size, storedData: dataBytes + uint64(e.reserve.owedBytes), freeSpace: availableBytes + uint64(count)*segmentStride,
-		liveBlockCount: e.log.blocks.count, isIdle: e.log.head < e.goal.idleLimit, logRatio: e.options.LogRatio,
+		liveBlockCount: e.log.blocks.count, sweptRegionCount: e.sweptRegionCount,
+		isMapped: e.device.isMapped(), isIdle: e.log.head < e.goal.idleLimit, logRatio: e.options.LogRatio,
 	}
 	if time.Since(e.refusal.time) < refusalDuration {
 		demand.freeSpace = min(demand.freeSpace, uint64(e.refusal.segmentCount)*segmentStride)

@@ -114,10 +114,13 @@ func TestSizeRange(t *testing.T) {
 		demand      logDemand
 		expectedGiB float64
 	}{
-		"working set":  {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 8},
+		"working set":  {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 3},
+		"sparse":       {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, sweptRegionCount: liveBlockCount}, 15},
+		"small tmpfs":  {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 0.125},
+		"large tmpfs":  {logDemand{capacity: 1 << 40, storedData: 10 * gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 1.9},
 		"few blocks":   {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: 1}, 0.25},
 		"free space":   {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 4 * gibibyte, liveBlockCount: liveBlockCount}, 2},
-		"full disk":    {logDemand{capacity: 1 << 40, storedData: 20 * gibibyte, freeSpace: 5 * gibibyte, liveBlockCount: liveBlockCount}, 3.8},
+		"full disk":    {logDemand{capacity: 1 << 40, storedData: 20 * gibibyte, freeSpace: 5 * gibibyte, liveBlockCount: 2 * liveBlockCount}, 3.8},
 		"capacity":     {logDemand{capacity: gibibyte, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 1},
 		"ratio":        {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, logRatio: 0.5}, 0.5},
 		"largest size": {logDemand{capacity: 1 << 50, freeSpace: 1 << 50, liveBlockCount: 100 * liveBlockCount}, 128},

@@ -103,13 +103,22 @@ func (e *engine) beginSweep(start position) error {
 		}
 	})
 	slices.Sort(s.keys)
+	regionCount := 0
+	for keys := s.keys; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
+		regionCount++
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sweptRegionCount = regionCount
 	return nil
 }
 
 // selectBatchSize returns how many pages may be dirty at a time. A sync of the log, or a commit of the file system's journal, can wait for them.
 func (e *engine) selectBatchSize() int {
 	cursors, segments := e.getLogSnapshot()
-	return pagesPerDepth * e.sweeper.pacer.selectDepth(cursors.head, computeDepth(cursors.countSweepMargin(), computeSweepTarget(len(segments.list))))
+	s := &e.sweeper
+	pendingFraction := 1 - float64(s.appliedCount)/float64(len(s.keys))
+	return pagesPerDepth * s.pacer.selectDepth(cursors.head, computeSweepDepth(cursors, len(segments.list), pendingFraction))
 }
 
 func (e *engine) updateNextPages() error {
