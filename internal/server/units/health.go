@@ -91,7 +91,7 @@ func (l *link) mayBeOnlyCopy(unit metadata.Unit, index int, status *control.Stat
 	case !status.Mirror.IsProvenCurrent && !primary.haveHostsReported(), !remaining.requestDiskCheck():
 		return false
 	}
-	// A secondary must have answered well after the primary last did.
+	// A secondary must have answered well after the primary last did, or after its exit (see listStatuses).
 	latest, _ := remaining.observe()
 	return remaining == primary || latest.status == status && time.Since(latest.requestTime) < failureTimeout/2
 }

@@ -2,9 +2,12 @@ package units
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -21,10 +24,14 @@ type replica struct {
 	// requestMutex makes each request that changes the process atomic with the
 	// read of the state that it carries, so an older state never follows a newer one.
 	requestMutex sync.Mutex
+	// pollRequests makes a poll precede the next tick, and a plan follow it.
+	pollRequests chan struct{}
 
 	mutex sync.Mutex
 	observation
 	answerTime time.Time // When status arrived, or when polling began.
+	// refusedDialTime is when the control port first refused a connection since answerTime, or zero.
+	refusedDialTime time.Time
 	// witnessDeadline is when the hosts have reported what they last saw of the process.
 	witnessDeadline time.Time
 	admittedKey     base.Key // The process knows every key up to this one.
@@ -50,7 +57,7 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 	now := time.Now()
 	return &replica{
 		link: l, address: address, client: l.config.NewControlClient(l.leader.Term(), address),
-		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime),
+		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime), pollRequests: make(chan struct{}, 1),
 	}
 }
 
@@ -60,10 +67,13 @@ func (r *replica) run(ctx context.Context) {
 	group.Go(func() { r.runDiskChecks(ctx) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
-		r.pollStatus(ctx)
+	for r.pollStatus(ctx); ctx.Err() == nil; {
 		select {
 		case <-ticker.C:
+			r.pollStatus(ctx)
+		case <-r.pollRequests:
+			r.pollStatus(ctx)
+			r.link.leader.NotifyChange()
 		case <-ctx.Done():
 		}
 	}
@@ -74,6 +84,12 @@ func (r *replica) run(ctx context.Context) {
 func (r *replica) pollStatus(ctx context.Context) {
 	requestTime, identity := time.Now(), r.link.getIdentity(metadata.Unit{}, true)
 	status, err := r.client.GetStatus(ctx)
+	if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) { // The port of an exiting process may have accepted this dial.
+		status, err = r.client.GetStatus(ctx)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		r.recordRefusedDial(requestTime)
+	}
 	if err != nil {
 		r.client.HTTP.CloseIdleConnections() // They share the path that failed, and a new dial can find another.
 		r.link.logFailure(ctx, "replica "+r.address.Name+" does not answer", err)
@@ -94,6 +110,35 @@ func (r *replica) pollStatus(ctx context.Context) {
 	r.recordStatus(status, requestTime)
 }
 
+func (r *replica) requestPoll() {
+	select {
+	case r.pollRequests <- struct{}{}:
+	default:
+	}
+}
+
+// recordRefusedDial notes that the process was not running after requestTime. A decision then needs a new status of its peer.
+func (r *replica) recordRefusedDial(requestTime time.Time) {
+	r.mutex.Lock()
+	isFirst := r.refusedDialTime.IsZero() && !requestTime.Before(r.answerTime)
+	if isFirst {
+		r.refusedDialTime = time.Now()
+	}
+	r.mutex.Unlock()
+	unit, _, _ := r.link.getUnit(r.link.id)
+	for _, address := range unit.Replicas {
+		if peer, found := r.link.replicas.find(address); isFirst && found && peer != r {
+			peer.requestPoll()
+		}
+	}
+}
+
+func (r *replica) getRefusedDialTime() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.refusedDialTime
+}
+
 // recordStatus stores the answer to a request sent at requestTime, unless a later answer may have overtaken it.
 func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 	if unit, _, _ := r.link.getUnit(r.link.id); HoldsDataOf(status, unit) {
@@ -112,7 +157,7 @@ func (r *replica) recordStatus(status control.Status, requestTime time.Time) {
 		r.restartTime = r.answerTime
 	}
 	status.IsDiskHung = status.IsDiskHung || !r.syncRequestTime.IsZero() && time.Since(r.syncRequestTime) > requestTimeout
-	r.status, r.requestTime = &status, requestTime
+	r.status, r.requestTime, r.refusedDialTime = &status, requestTime, time.Time{}
 	if status.IsServing {
 		r.witnessDeadline = r.answerTime.Add(r.link.config.WitnessTime)
 	}
@@ -171,6 +216,10 @@ func (l *link) listStatuses(unit metadata.Unit) (statuses [metadata.MaxReplicasP
 		r, isKnown := l.replicas.find(address)
 		if isKnown {
 			observations[index], isKnown = r.observe()
+			// A primary that has exited need not be silent for failureTimeout. Its exit bounds the secondary's status as a restart does.
+			if exitTime := r.getRefusedDialTime(); !exitTime.IsZero() && index == unit.Mirror.PrimaryIndex && unit.Mirror.IsRedundant() {
+				observations[index], isKnown = observation{restartTime: exitTime}, true
+			}
 		}
 		statuses[index], areKnown = observations[index].status, areKnown && isKnown
 	}

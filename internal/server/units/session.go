@@ -50,9 +50,13 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 		return
 	}
 	defer session.Close()
+	loginTime := time.Now()
 	go func() {
 		<-session.Done()
 		cancel()
+		if primary, found := l.replicas.find(unit.GetPrimary()); found && time.Since(loginTime) > pollInterval {
+			primary.requestPoll() // It may have exited. After a shorter session, polls and logins could cause each other.
+		}
 	}()
 	if err := l.verifySession(ctx, session); err != nil {
 		l.logFailure(ctx, "cannot verify the logical unit", err)
