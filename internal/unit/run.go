@@ -9,8 +9,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -79,6 +81,9 @@ func mountMonitoring(node *daemon.Node, running *atomic.Pointer[unit]) {
 
 // serve runs u until ctx or runContext ends, and closes it.
 func (u *unit) serve(ctx, runContext context.Context, running *atomic.Pointer[unit]) error {
+	watchdogContext, stopWatchdog := context.WithCancel(context.Background()) // It also times the closing.
+	defer stopWatchdog()
+	go u.watchdog.Run(watchdogContext)
 	var group errgroup.Group
 	if err := u.startServices(runContext, &group); err != nil {
 		u.stop(err)
@@ -92,10 +97,27 @@ func (u *unit) serve(ctx, runContext context.Context, running *atomic.Pointer[un
 		u.stop(nil)
 	}
 	u.faults.disk.setLatency(0)
-	u.shutDown()
-	err := group.Wait()
-	running.Store(nil)
-	return errors.Join(err, u.closeStorage())
+	result := make(chan error, 1)
+	go func() {
+		u.shutDown()
+		err := group.Wait()
+		running.Store(nil)
+		result <- errors.Join(err, u.closeStorage())
+	}()
+	return u.waitForClose(ctx, result)
+}
+
+// waitForClose returns result. Once ctx has ended, it does not wait for a disk that hangs: an exit at any moment is as safe as a crash.
+func (u *unit) waitForClose(ctx context.Context, result <-chan error) error {
+	const hangCheckInterval = 100 * time.Millisecond
+	for ctx.Err() == nil || !u.watchdog.IsHung() {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(hangCheckInterval):
+		}
+	}
+	return fmt.Errorf("the disk of data_directory %s hangs; exiting without closing the store", u.settings.DataDirectory)
 }
 
 func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
@@ -105,7 +127,6 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 	}
 	server := &target.Server{TargetName: u.settings.TargetName, Device: u, Logger: u.node.Logger, Gate: u.faults.hostGate}
 	group.Go(func() error { server.Serve(ctx, listener); return nil })
-	group.Go(func() error { u.watchdog.Run(ctx); return nil })
 	group.Go(func() error { u.retryLogRecovery(ctx); return nil })
 	group.Go(func() error { u.scrubPeriodically(ctx); return nil })
 	group.Go(func() error { u.runVerifications(ctx); return nil })
