@@ -185,7 +185,7 @@ func (l *link) delaysLogins() bool {
 
 func (l *link) closeIfUnanswered() {
 	if delay, _ := l.measureDelay(); delay > replyTimeout {
-		_ = l.Socket.Close()
+		l.Socket.CloseWithCause(fmt.Errorf("the secondary has not answered for %v", replyTimeout))
 	}
 }
 

@@ -36,9 +36,9 @@ type secondary struct {
 	assignment control.MirrorAssignment
 	streams    sync.WaitGroup
 
-	mutex sync.Mutex
-	state secondaryState
-	conn  net.Conn // In state secondaryStreaming.
+	mutex  sync.Mutex
+	state  secondaryState
+	socket *stream.Socket // In state secondaryStreaming.
 }
 
 func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
@@ -46,24 +46,25 @@ func (*secondary) getState() control.MirrorState { return control.MirrorSecondar
 func (s *secondary) end(error) {
 	s.mutex.Lock()
 	if s.state == secondaryStreaming {
-		s.conn.Close()
+		_ = s.socket.Close()
 	}
 	s.state = secondaryEnded
 	s.mutex.Unlock()
 	s.streams.Wait()
 }
 
-// claimStream makes conn the current stream until releaseStream.
-func (s *secondary) claimStream(conn net.Conn) error {
+// claimStream makes socket the current stream until releaseStream.
+func (s *secondary) claimStream(socket *stream.Socket) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch s.state {
 	case secondaryStreaming:
+		s.socket.CloseIfSilent() // The primary has given it up, and will dial again.
 		return errors.New("the previous stream is still open")
 	case secondaryEnded:
 		return fmt.Errorf("epoch %d has ended on this replica", s.assignment.Epoch)
 	default:
-		s.state, s.conn = secondaryStreaming, conn
+		s.state, s.socket = secondaryStreaming, socket
 		s.streams.Add(1)
 		return nil
 	}

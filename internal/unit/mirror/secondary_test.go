@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
@@ -16,7 +18,8 @@ import (
 func TestSecondaryHasOneStreamAtATimeAndNoneAfterItsEnd(t *testing.T) {
 	t.Parallel()
 	s := new(secondary)
-	conn, peer := net.Pipe()
+	pipe, peer := net.Pipe()
+	conn := stream.NewSocket(pipe, nil)
 	require.NoError(t, s.claimStream(conn))
 	if s.claimStream(conn) == nil {
 		t.Fatal("a second stream was accepted beside the first")
@@ -31,6 +34,25 @@ func TestSecondaryHasOneStreamAtATimeAndNoneAfterItsEnd(t *testing.T) {
 	if s.claimStream(conn) == nil {
 		t.Error("a stream was accepted after the end of the epoch")
 	}
+}
+
+func TestSecondaryEndsASilentStreamOnlyForANewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := net.Pipe()
+		s, socket, result := new(secondary), stream.NewSocket(conn, nil), make(chan error, 1)
+		require.NoError(t, s.claimStream(socket))
+		go func() {
+			_, err := socket.Read(make([]byte, 1))
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		_ = s.claimStream(nil)
+		if time.Sleep(time.Minute); len(result) > 0 {
+			t.Fatalf("the stream has ended: %v", <-result)
+		}
+		_ = s.claimStream(nil)
+		t.Log(<-result)
+	})
 }
 
 // prefetchRecorder counts the writes that no Prefetch has announced.

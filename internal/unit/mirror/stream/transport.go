@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -25,12 +27,14 @@ const (
 	cleartextRecordProtocol = "fencefs-mirror-cleartext/3"
 
 	heartbeatInterval = 200 * time.Millisecond
-	// maxSilentIntervalCount closes a connection after about 1.2 s without a byte
-	// from the peer. It counts ticks, so a pause of this process does not add to it.
+	// maxSilentIntervalCount makes a peer silent after about 1.2 s without a byte
+	// from it. It counts ticks, so a pause of this process does not add to it.
 	maxSilentIntervalCount = 6
 )
 
-// Socket closes itself when the peer is silent.
+var errPeerSilent = fmt.Errorf("the peer has sent nothing for %v", maxSilentIntervalCount*heartbeatInterval)
+
+// Socket measures for how long its peer has been silent.
 type Socket struct {
 	net.Conn
 	raw    *rawsocket.Conn
@@ -39,6 +43,8 @@ type Socket struct {
 	// isEstablished is set after the handshake.
 	isEstablished       bool
 	silentIntervalCount atomic.Int32
+	isReceiving         atomic.Bool // Read waits for the connection, and not for the gate.
+	closeCause          atomic.Pointer[error]
 	closeOnce           sync.Once
 	closed              chan struct{}
 }
@@ -54,11 +60,32 @@ func NewSocket(conn net.Conn, gate *netfault.Gate) *Socket {
 		closed: make(chan struct{}),
 	}
 	go socket.RepeatUntilClosed(func() {
-		if socket.silentIntervalCount.Load() > 0 && socket.silentIntervalCount.Add(1) > maxSilentIntervalCount {
-			_ = socket.Close()
+		if count := socket.silentIntervalCount.Load(); count > 0 {
+			socket.silentIntervalCount.CompareAndSwap(count, count+1)
 		}
 	})
 	return socket
+}
+
+// CloseIfSilent closes the socket if the peer is silent. Under CPU starvation
+// a Read can run seconds after its bytes have arrived, so the kernel's queue counts too.
+func (s *Socket) CloseIfSilent() {
+	isOverdue := func() bool { return s.silentIntervalCount.Load() > maxSilentIntervalCount }
+	if isOverdue() && (!s.isReceiving.Load() || !s.hasUnreadBytes()) && isOverdue() {
+		s.CloseWithCause(errPeerSilent)
+	}
+}
+
+func (s *Socket) hasUnreadBytes() bool {
+	var count int
+	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return count > 0
+}
+
+// CloseWithCause is Close, after which Read fails with cause.
+func (s *Socket) CloseWithCause(cause error) {
+	s.closeCause.CompareAndSwap(nil, &cause)
+	_ = s.Close()
 }
 
 // RepeatUntilClosed calls action at the interval of heartbeats.
@@ -79,8 +106,13 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	if !s.isEstablished {
 		buffer = buffer[:1] // TLS must not read ahead into frames or cleartext.
 	}
+	s.isReceiving.Store(true)
 	count, err := s.reader.Read(buffer)
+	s.isReceiving.Store(false)
 	s.gate.Wait(s.closed)
+	if cause := s.closeCause.Load(); err != nil && cause != nil {
+		err = *cause
+	}
 	return count, err
 }
 
@@ -137,12 +169,15 @@ func carriesRecords(protocol string) bool {
 	return protocol == framedRecordProtocol || protocol == cleartextRecordProtocol
 }
 
-// OpenTransport runs the handshake.
+// OpenTransport runs the handshake. A primary's socket closes itself once the peer is silent, because hosts may be waiting
+// for that peer. Nothing waits for a secondary's socket, so it outlasts a slow primary.
 func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []string) (Transport, error) {
 	config.NextProtos, config.DynamicRecordSizingDisabled, config.SessionTicketsDisabled = protocols, true, true
 	newConn, peerRole := tls.Client, RoleSecondary
 	if role == RoleSecondary {
 		newConn, peerRole = tls.Server, RolePrimary
+	} else {
+		go socket.RepeatUntilClosed(socket.CloseIfSilent)
 	}
 	conn := newConn(socket, config)
 	if err := conn.Handshake(); err != nil {
