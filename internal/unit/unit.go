@@ -143,7 +143,6 @@ func (u *unit) initialize(isNew bool) error {
 		Logger:               u.node.Logger,
 		Watchdog:             &u.watchdog,
 		AllowsCleartext:      u.settings.MirrorCleartext,
-		AllowsRecords:        u.settings.MirrorRecords,
 		ResyncBytesPerSecond: uint64(u.settings.ResyncRate),
 		AcknowledgedCounter:  u.acknowledgedCounter,
 		OpenCounter:          u.store.FlushCounter(),

@@ -109,7 +109,7 @@ func (r *testReplica) waitUntilSynchronized() {
 	testcluster.WaitUntil(r.t, "the pair is synchronized", func() bool { return r.volume.GetStatus().State == control.MirrorSynchronized })
 }
 
-// startReplica returns a replica without a role. It allows records if its store is a ring.
+// startReplica returns a replica without a role.
 func startReplica(t *testing.T, authority *pkitest.Authority, name string, storeOptions store.Options) *testReplica {
 	opened, err := store.Open(storeOptions)
 	require.NoError(t, err)
@@ -119,7 +119,6 @@ func startReplica(t *testing.T, authority *pkitest.Authority, name string, store
 	r.volume = NewVolume(Options{
 		Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter), UnprovenBlockPath: filepath.Join(t.TempDir(), "unproven"),
-		AllowsRecords: storeOptions.Engine == store.EngineRing,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)

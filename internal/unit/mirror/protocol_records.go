@@ -1,9 +1,11 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/mirror/records"
@@ -21,7 +23,7 @@ type recordProtocol struct {
 
 func newRecordProtocol(v *Volume, link *link) recordProtocol {
 	return recordProtocol{v, link, records.NewSender(records.SenderOptions{
-		Log: v.store.GetRecordLog(), Bounds: v.getBounds(), Outbox: link.Outbox, Call: link.call, RepairBlock: v.repairCopiedBlock,
+		Log: v.store.GetRecordLog(), GetBounds: v.getBounds, Outbox: link.Outbox, Call: link.call, RepairBlock: v.repairCopiedBlock,
 		BytesPerSecond: v.options.ResyncBytesPerSecond, CopiedBytes: &v.copiedBytes, Offset: &v.resyncOffset,
 	})}
 }
@@ -60,21 +62,35 @@ func (v *Volume) repairCopiedBlock(offset base.DeviceOffset) (records.RepairOutc
 		return records.RepairSucceeded, err
 	}
 	v.Statistics.CorruptBlockCount.Add(1)
-	if err = v.repairBlock(offset); !errors.Is(err, errNoIntactCopy) {
+	err = v.repairBlock(offset)
+	if errors.Is(err, errUnprovenCopy) {
+		_, tableError := v.store.GetChecksum(offset)
+		err = cmp.Or(tableError, err)
+	}
+	outcome := records.RepairFailedPeerUnproven
+	switch _, isTableUnreadable := errors.AsType[*store.ChecksumError](err); {
+	case isTableUnreadable && v.mayGiveUpTable(offset), errors.Is(err, errUnprovenCopy):
+	case errors.Is(err, errNoIntactCopy):
+		outcome = records.RepairFailedPeerCurrent
+	default:
 		return records.RepairSucceeded, err
 	}
 	v.reportUncopiedBlock(corruption)
-	if !errors.Is(err, errUnprovenCopy) {
-		return records.RepairFailedPeerCurrent, nil
-	}
-	_, err = v.store.GetChecksum(offset) // An unreadable table may be readable later, and then identifies the peer's copy.
-	return records.RepairFailedPeerUnproven, err
+	return outcome, nil
+}
+
+// tableRetryDuration is how long a catch-up fails at an unreadable page of the table. Once it is readable, it identifies the peer's copies.
+const tableRetryDuration = 5 * time.Second
+
+// mayGiveUpTable reports whether a catch-up continues without the unreadable checksum of the block at offset.
+// The secondary then saves its copy as unproven, and gets the block once the primary can read it.
+func (v *Volume) mayGiveUpTable(offset base.DeviceOffset) bool {
+	firstTime, _ := v.tableFailureTimes.LoadOrStore(ring.BlockAt(offset)/ring.BlocksPerRegion, time.Now())
+	return time.Since(firstTime.(time.Time)) > tableRetryDuration && v.unreadableBlocks.countBlocks() < maxUnreadableBlockCount
 }
 
 // acceptsRecords reports whether this replica can be either end of fencefs-mirror/3.
-func (v *Volume) acceptsRecords() bool {
-	return v.options.AllowsRecords && v.store.GetRecordLog() != nil
-}
+func (v *Volume) acceptsRecords() bool { return v.store.GetRecordLog() != nil }
 
 // PermitRecords lets this replica, as a primary, offer fencefs-mirror/3 from now on.
 func (v *Volume) PermitRecords() { v.permitRecords() }

@@ -219,18 +219,24 @@ func TestPairEntersAndLeavesRecordReplicationWithoutAFullCopy(t *testing.T) {
 	p.requireEqual(all)
 }
 
-func TestStalledSecondaryDelaysNoWriteUntilItIsInSync(t *testing.T) {
-	p := startRingPair(t, true)
-	p.primary.saveRange(newBlockRange(0, 1), 1)
+// startStalledCatchUp starts an epoch, and returns once the secondary blocks in its first write.
+func (p *ringPair) startStalledCatchUp() (resume func()) {
 	isStalled, resumed := new(atomic.Bool), make(chan struct{})
-	resume := sync.OnceFunc(func() { close(resumed) })
-	defer resume()
+	resume = sync.OnceFunc(func() { close(resumed) })
+	p.t.Cleanup(resume)
 	p.secondary.beforeWrite.Store(newObservingHook(func(base.DeviceRange) {
 		isStalled.Store(true)
 		<-resumed
 	}))
 	p.startEpoch()
-	testcluster.WaitUntil(t, "the secondary stalls", isStalled.Load)
+	testcluster.WaitUntil(p.t, "the secondary stalls", isStalled.Load)
+	return resume
+}
+
+func TestStalledSecondaryDelaysNoWriteUntilItIsInSync(t *testing.T) {
+	p := startRingPair(t, true)
+	p.primary.saveRange(newBlockRange(0, 1), 1)
+	resume := p.startStalledCatchUp()
 	firstLink, written := p.primary.volume.link.Load(), newBlockRange(0, 4096)
 	for value := range byte(8) { // Far more than the backlog and the sockets hold.
 		p.primary.saveRange(written, 2+value)

@@ -91,6 +91,9 @@ func (v *Volume) expectsStream() bool {
 
 func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 	if link := v.link.Load(); link != nil && link != v.requiredLink.Load() {
+		if link.CarriesRecords {
+			return v.restoreProvenBlock(link, offset)
+		}
 		_, _ = v.fetchLastVersion(link, offset) // The store's first check can read its whole log, which no change must wait for.
 	}
 	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
@@ -120,7 +123,28 @@ func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 	if err != nil {
 		return err
 	}
-	err = v.store.Write(content, offset)
+	return v.writeRepairedBlock(content, offset)
+}
+
+// restoreProvenBlock is restoreBlock for a ring whose secondary is not in sync.
+// The checksum is the whole proof, so no change has to wait for that secondary.
+func (v *Volume) restoreProvenBlock(link *link, offset base.DeviceOffset) error {
+	content, err := v.fetchLastVersion(link, offset)
+	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
+	if v.store.Read(make([]byte, base.BlockSize), offset) == nil { // It was overwritten or repaired meanwhile.
+		return nil
+	}
+	if err == nil {
+		err = v.checkVersion(link, content, offset)
+	}
+	if err != nil {
+		return err
+	}
+	return v.writeRepairedBlock(content, offset)
+}
+
+func (v *Volume) writeRepairedBlock(content []byte, offset base.DeviceOffset) error {
+	err := v.store.Write(content, offset)
 	if err == nil {
 		v.Statistics.RepairedBlockCount.Add(1)
 		v.options.Logger.Warn("repaired a corrupt block from the mirror", "offset", offset)

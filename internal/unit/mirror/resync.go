@@ -60,6 +60,7 @@ func (v *Volume) resynchronize(ctx context.Context, link *link) error {
 		case len(damaged) > 0:
 			err = link.protocol.copyRanges(ctx, damaged)
 		case link.protocol.requireChanges():
+			v.tableFailureTimes.Clear()
 			v.resyncOffset.Store(v.store.Size())
 			return nil
 		default:

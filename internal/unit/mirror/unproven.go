@@ -26,6 +26,9 @@ func (v *Volume) shouldInvalidate(block base.DeviceRange, checksum uint32) (bool
 		return true, v.prepareUnprovenInvalidation(block, false)
 	}
 	actual, err := v.store.GetChecksum(block.Start)
+	if _, isUnreadable := errors.AsType[*store.ChecksumError](err); isUnreadable {
+		return true, nil
+	}
 	return actual != checksum, err
 }
 

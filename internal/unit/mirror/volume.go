@@ -67,8 +67,6 @@ type Options struct {
 	Logger      *slog.Logger
 	// AllowsCleartext ends TLS after the handshake, if the peer allows that too.
 	AllowsCleartext bool
-	// AllowsRecords selects fencefs-mirror/3 if both stores are rings, the peer allows that too, and PermitRecords was called.
-	AllowsRecords bool
 	// ResyncBytesPerSecond limits the data that a resynchronization compares or copies.
 	ResyncBytesPerSecond uint64
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
@@ -111,6 +109,8 @@ type Volume struct {
 	// unreadableBlocks gave a read error, which may be transient, when the secondary needed them.
 	unreadableBlocks blockSet
 	readErrorLog     rate.Sometimes
+	// tableFailureTimes has, by region, when a catch-up first found its table unreadable since the pair was last in sync.
+	tableFailureTimes sync.Map
 	// failedChangeCount counts the changes that have failed, and whose effects have yet to be forwarded.
 	failedChangeCount atomic.Int32
 	// recordPermission is done once PermitRecords has been called.

@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -147,7 +148,14 @@ func (s *Sender) readBatch(buffer *batchBuffer, batch []base.DeviceRange, select
 		if selection == selectAll {
 			data = buffer.data[count*base.BlockSize:][:extent.Length()]
 		}
-		group.Go(func() error { return s.options.Log.ReadVersions(data, ring.BlockAt(extent.Start), versions) })
+		group.Go(func() error {
+			err := s.options.Log.ReadVersions(data, ring.BlockAt(extent.Start), versions)
+			if _, isUnreadable := errors.AsType[*ring.ChecksumError](err); isUnreadable && selection == selectHoles {
+				clear(versions) // None is selected, and the copy of the data covers them.
+				return nil
+			}
+			return err
+		})
 		count += len(versions)
 	}
 	if err := group.Wait(); err != nil {

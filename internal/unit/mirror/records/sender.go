@@ -39,9 +39,10 @@ const (
 
 // SenderOptions connect a Sender to its store and its stream.
 type SenderOptions struct {
-	Log    store.RecordLog
-	Bounds base.DeviceRange
-	Outbox *stream.Outbox
+	Log store.RecordLog
+	// GetBounds returns the range that can have data. It may grow during a stream.
+	GetBounds func() base.DeviceRange
+	Outbox    *stream.Outbox
 	// Call sends a request after everything in Outbox, and returns its reply.
 	Call func(stream.Message) (stream.Message, error)
 	// RepairBlock is called for a corrupt block that is to be copied.
@@ -83,9 +84,8 @@ func (s *Sender) RunPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stale := s.listStaleExtents(secondary)
 	if !s.hasSentHoles && secondary.Head > 0 { // On a full disk, any record before them could fail.
-		if err := s.sendHoles(ctx, stale); err != nil {
+		if err := s.sendHoles(ctx, s.listStaleExtents(secondary)); err != nil {
 			return err
 		}
 	}
@@ -94,6 +94,7 @@ func (s *Sender) RunPass(ctx context.Context) error {
 	if err := s.options.Log.Attach(secondary.Head, s.forwarder.forwardRecord); err != nil {
 		return err
 	}
+	stale := s.listStaleExtents(secondary) // After Attach, so the bounds include every record that is not forwarded.
 	for index, extent := range stale {
 		// The others were copied by earlier passes, so only the last extent gives progress.
 		err := s.copyChanges(ctx, extent, index == len(stale)-1)
@@ -134,7 +135,7 @@ func (s *Sender) exchangePositions() (store.Position, error) {
 
 func (s *Sender) listStaleExtents(secondary store.Position) (extents []staleExtent) {
 	for index, stale := range secondary.StaleRanges {
-		extent := base.DeviceRange{Start: stale.Start, End: s.options.Bounds.End}
+		extent := base.DeviceRange{Start: stale.Start, End: s.options.GetBounds().End}
 		if index+1 < len(secondary.StaleRanges) {
 			extent.End = min(extent.End, secondary.StaleRanges[index+1].Start)
 		}
