@@ -76,7 +76,6 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 
 func (r *runner) configureUnit(unit *config.Unit) {
 	unit.StoreEngine, unit.StoreSpaceLimit = string(r.UnitEngine), computeSpaceLimit(r.Workload)
-	unit.MirrorRecords = r.MirrorRecords
 	if len(r.Workload.Events) > 0 {
 		unit.FaultResidueSize = min(unit.Size, maxResidueSize)
 	}

@@ -36,10 +36,9 @@ type Options struct {
 	// Progress receives a line for each phase and event.
 	Progress io.Writer
 
-	// UnitReplicaCount, UnitEngine, MirrorRecords, UseAgents, UseVhostUser and the hooks apply to a cluster that the run starts.
+	// UnitReplicaCount, UnitEngine, UseAgents, UseVhostUser and the hooks apply to a cluster that the run starts.
 	UnitReplicaCount int
 	UnitEngine       store.Engine
-	MirrorRecords    bool // That of config.Unit.
 	UseAgents        bool
 	UseVhostUser     bool // Instead of NBD. It needs UseAgents.
 	ConfigureServer  func(*config.Server)
@@ -76,8 +75,6 @@ func (o *Options) validate() error {
 		return errors.New("--agent-socket and --agent-config need --config")
 	case o.UnitEngine != store.EngineAutomatic && !o.startsCluster():
 		return errors.New("--unit-engine needs a cluster that the run starts itself")
-	case o.MirrorRecords && (o.UnitEngine != store.EngineRing || o.UnitReplicaCount < 2):
-		return errors.New("--mirror-records needs --unit-engine ring and --unit-replicas 2")
 	case w.UnitSpaceRatio > 0 && !o.startsCluster():
 		return errors.New("unit_space_ratio needs a cluster that the run starts itself; set it to 0")
 	case o.UseVhostUser && !o.startsCluster() && len(o.Machine.VhostUserAgents)+len(o.Machine.PeerURLs) == 0:

@@ -62,7 +62,6 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
 	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
 	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: log, as on disks, in-place or ring (default: in-place on tmpfs, else log)")
-	flags.BoolVar(&f.MirrorRecords, "mirror-records", false, "replicate the records of the ring engine, which is experimental")
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd or vhost-user for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")

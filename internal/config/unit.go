@@ -29,13 +29,9 @@ type Unit struct {
 	// It is off because the stream is then as open to reading and tampering as
 	// iSCSI is; turn it on for a private link. See journal/decisions/mirroring.md.
 	MirrorCleartext bool `toml:"mirror_cleartext,omitempty"`
-	// MirrorRecords, set on both replicas of a pair with the ring engine, selects record replication. A returning
-	// replica then gets only the changed blocks, where otherwise all data is compared. It is off until it has passed
-	// long fault runs; turn it on to test it. See journal/decisions/record-replication.md.
-	MirrorRecords bool `toml:"mirror_records,omitempty"`
 	// SwitchoverTimeout is how long a replica of a synchronized pair works on after SIGTERM, until the leader has left it out. 0 selects the default.
 	SwitchoverTimeout Duration `toml:"switchover_timeout,omitempty"`
-	// ResyncRate is the data per second that a resynchronization of the mirror compares.
+	// ResyncRate is the data per second that a resynchronization of the mirror copies or compares.
 	ResyncRate Size `toml:"resync_rate"`
 	// ScrubInterval is the time between two verifications of all stored data.
 	ScrubInterval Duration `toml:"scrub_interval"`

@@ -9,12 +9,9 @@ import (
 // StoreEngineVariable names the environment variable that selects the engine of every unit for which a test selects none.
 const StoreEngineVariable = "FENCEFS_TEST_STORE_ENGINE"
 
-// MirrorRecordsVariable names the environment variable that, unless it is empty, sets mirror_records on every unit.
-const MirrorRecordsVariable = "FENCEFS_TEST_MIRROR_RECORDS"
-
-// ApplyEnvironment applies StoreEngineVariable and MirrorRecordsVariable to unit.
+// ApplyEnvironment applies StoreEngineVariable to unit.
 func ApplyEnvironment(unit *config.Unit) {
-	unit.StoreEngine, unit.MirrorRecords = os.Getenv(StoreEngineVariable), os.Getenv(MirrorRecordsVariable) != ""
+	unit.StoreEngine = os.Getenv(StoreEngineVariable)
 }
 
 // selectStoreEngine returns a function that calls ApplyEnvironment and then configure, which may be nil.

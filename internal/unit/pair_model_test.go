@@ -50,9 +50,11 @@ type pairModel struct {
 	oldTables     [2][]byte
 	// damagesBothTables makes the model damage both copies of the ring's table, and no data.
 	damagesBothTables bool
-	// switchesProtocol makes each replica start with a random mirror_records.
+	// switchesProtocol makes the leader permit records at random to each process that starts.
 	switchesProtocol bool
-	lastValue        byte
+	// permitsRecords has that choice by replica.
+	permitsRecords [2]bool
+	lastValue      byte
 }
 
 func TestPairMatchesItsModel(t *testing.T) {
@@ -61,7 +63,8 @@ func TestPairMatchesItsModel(t *testing.T) {
 			t.Parallel()
 			m := &pairModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), unit: unittest.StartUnit(t, 2)}
 			skipWithInPlaceEngine(t, getPrimary(m.unit))
-			m.switchesProtocol = areRecordsSelected() && seed%4 >= 2
+			m.switchesProtocol, m.permitsRecords = isRingSelected() && seed%4 >= 2, [2]bool{true, true}
+			m.unit.PermitsRecords = func(index int) bool { return m.permitsRecords[index] }
 			reserveUnit(t, m.unit)
 			m.host = registerKey(t, m.unit, 1)
 			for index := range m.blocks {
@@ -104,7 +107,7 @@ func (m *pairModel) getSecondary() *unittest.Process {
 func (m *pairModel) convergePair() {
 	m.unit.Converge()
 	m.host = logIn(m.t, m.unit, m.host.key)
-	expected := areRecordsSelected() && m.unit.Processes[0].Settings.MirrorRecords && m.unit.Processes[1].Settings.MirrorRecords
+	expected := isRingSelected() && m.permitsRecords[m.unit.Record.PrimaryIndex]
 	if m.unit.Record.IsRedundant() && m.unit.GetStatus(m.unit.Record.PrimaryIndex).Mirror.SendsRecords != expected {
 		m.t.Fatalf("SendsRecords is %t, expected %t", !expected, expected)
 	}
@@ -276,7 +279,7 @@ func (m *pairModel) stopProcess(process *unittest.Process) {
 	}
 	process.Stop()
 	if m.switchesProtocol {
-		process.Settings.MirrorRecords = m.random.IntN(3) > 0
+		m.permitsRecords[slices.Index(m.unit.Processes, process)] = m.random.IntN(3) > 0
 	}
 }
 

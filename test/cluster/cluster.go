@@ -46,8 +46,6 @@ type Options struct {
 	// ReplicaCounts has one element per unit.
 	ReplicaCounts []int
 	HostCount     int
-	// RecordsPercent is the probability that a unit replica starts with mirror_records.
-	RecordsPercent int
 	// DisabledProtection, if it is set, is removed from the product.
 	DisabledProtection mutation.Protection
 	// Hooks adjust the nodes' configurations.
@@ -139,7 +137,7 @@ func (c *Cluster) addNodes(options Options) deployment.Description {
 		unit := deployment.Unit{Name: fmt.Sprint("unit", index), Size: unitSize, IsUnmirrored: replicaCount == 1}
 		var replicas []*Node
 		for _, suffix := range "ab"[:replicaCount] {
-			replica := c.newUnitReplica(unit.Name, unit.Name+string(suffix), options.RecordsPercent)
+			replica := c.newUnitReplica(unit.Name, unit.Name+string(suffix))
 			replicas, unit.Replicas = append(replicas, replica), append(unit.Replicas, replica.describe())
 		}
 		c.Units, description.Units = append(c.Units, replicas), append(description.Units, unit)

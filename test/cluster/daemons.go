@@ -32,7 +32,7 @@ func (c *Cluster) newServer(name string) *Node {
 	return n
 }
 
-func (c *Cluster) newUnitReplica(unitName, name string, recordsPercent int) *Node {
+func (c *Cluster) newUnitReplica(unitName, name string) *Node {
 	n := c.NewNode(name)
 	n.UnitName = unitName
 	n.beforeExit = func(bool) { n.landings = n.listLandings() }
@@ -44,7 +44,6 @@ func (c *Cluster) newUnitReplica(unitName, name string, recordsPercent int) *Nod
 		})
 		return p.runDaemon(pki.RoleUnit, &settings, &settings.Node, func(node *daemon.Node) error {
 			settings.FaultResidueSize = settings.Size
-			settings.MirrorRecords = recordsPercent > 0 && n.random.IntN(100) < recordsPercent
 			return unit.RunOnDisk(p.Context, settings, node, p.Disk.store)
 		})
 	}

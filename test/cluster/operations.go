@@ -55,7 +55,6 @@ func DrawOptions(seed uint64) Options {
 		Seed:               seed,
 		ServerCount:        Choose(random, 3, 3, 3, 3, 5),
 		ReplicaCounts:      Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}, []int{2, 1, 1, 1, 1}),
-		RecordsPercent:     Choose(random, 0, 100, 100, 70),                   // With 70, restarts switch the protocol.
 		DisabledProtection: Choose(random, mutation.StartArchive, "", "", ""), // As in the middle of an upgrade.
 	}
 }

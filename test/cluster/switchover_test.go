@@ -90,13 +90,13 @@ func stopReplicaDuringFault(t *Task, faultName string) {
 	}
 }
 
-// runOnPair runs scenario on one mirrored unit, with one seed for every 12 of TestSeeds. Odd seeds use record replication.
+// runOnPair runs scenario on one mirrored unit, with one seed for every 12 of TestSeeds.
 func runOnPair(t *testing.T, scenario func(*Cluster)) {
 	MarkParallel(t)
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/12); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			MarkParallel(t)
-			Run(t, Options{Seed: seed, ReplicaCounts: []int{2}, RecordsPercent: int(seed%2) * 100}, scenario)
+			Run(t, Options{Seed: seed, ReplicaCounts: []int{2}}, scenario)
 		})
 	}
 }

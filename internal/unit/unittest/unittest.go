@@ -132,6 +132,8 @@ type Unit struct {
 	Record    base.ReplicaSet
 	// Request is what Reconcile sends, apart from the mirror assignment.
 	Request control.ReconcileRequest
+	// PermitsRecords gives that field of the request for one replica.
+	PermitsRecords func(index int) bool
 
 	t    testing.TB
 	http *http.Client
@@ -158,7 +160,7 @@ func StartUnitInHistory(t testing.TB, replicaCount int, history base.History) *U
 	}
 	u.Record.Epoch = control.Epoch(replicaCount - 1)
 
-	u.Request.ReceiptKey, u.Request.PermitsRecords = control.ReceiptKey{1}, true
+	u.Request.ReceiptKey, u.PermitsRecords = control.ReceiptKey{1}, func(int) bool { return true }
 	admissions := &u.Request.Admissions
 	admissions.Initiators = []control.Initiator{{Name: GetInitiatorName(base.LeaderKey(1)), CHAPSecret: CHAPSecret, IsServer: true}}
 	for key := base.Key(1); key <= HostCount; key++ {
@@ -191,6 +193,7 @@ func (u *Unit) GetStatus(index int) *control.Status {
 // Reconcile sends Request to one replica, with its role in Record.
 func (u *Unit) Reconcile(index int) error {
 	request := u.Request
+	request.PermitsRecords = u.PermitsRecords(index)
 	request.ProcessID, request.Mirror = u.GetStatus(index).ProcessID, control.GetAssignment(u.Record, u.Replicas, index)
 	_, err := u.GetClient(index).Reconcile(u.t.Context(), request)
 	return err
