@@ -124,7 +124,7 @@ func (u *unit) cutPower(seed *uint64) error {
 
 func (u *unit) scrubUnchangedData(ctx context.Context) error {
 	before := u.volume.GetStatus()
-	if !before.SendsRecords {
+	if u.store.GetRecordLog() == nil || before.State == control.MirrorSecondary {
 		return nil
 	}
 	_, err := u.volume.Scrub(ctx, 0, time.Time{}, math.MaxUint64)
