@@ -44,9 +44,13 @@ func readFirstPage(t *testing.T, process *unittest.Process, fileName string) []b
 }
 
 func writeFirstPage(t *testing.T, process *unittest.Process, fileName string, page []byte) {
+	writePage(t, process, fileName, 0, page)
+}
+
+func writePage(t *testing.T, process *unittest.Process, fileName string, index int64, page []byte) {
 	file, err := os.OpenFile(getStorePath(process, fileName), os.O_WRONLY, 0)
 	require.NoError(t, err)
-	_, err = file.Write(page)
+	_, err = file.WriteAt(page, index*base.BlockSize)
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
@@ -90,6 +94,23 @@ func startDegradedPair(t *testing.T, isCrash bool) (u *unittest.Unit, oldPages m
 	return u, oldPages
 }
 
+// requireIntactReplicas starts the result of startDegradedPair, and reads from each replica in turn.
+func requireIntactReplicas(t *testing.T, u *unittest.Unit) {
+	u.Processes[0].Start()
+	u.Processes[1].Start()
+	u.Converge()
+	for range u.Processes {
+		reader := logIn(t, u, 1)
+		reader.requireBlocks(0, 8, 2)
+		reader.requireBlocks(8, 4, 0)
+		reader.requireBlocks(12, 4, 3)
+		reader.requireBlocks(16, 284, 1)
+		if u.Record.IsRedundant() {
+			failOver(u)
+		}
+	}
+}
+
 func TestTwoDamagedTablesOfTheRingLoseNothing(t *testing.T) {
 	skipWithoutRing(t)
 	for caseIndex, names := range [][2]int{{0, 1}, {2, 3}, {0, 2}, {1, 2}} {
@@ -101,22 +122,20 @@ func TestTwoDamagedTablesOfTheRingLoseNothing(t *testing.T) {
 					name := ringTableFileNames[names[index]]
 					writeFirstPage(t, u.Processes[0], name, map[string][]byte{"zeroed": make([]byte, base.BlockSize), "outdated": oldPages[name]}[damage])
 				}
-				u.Processes[0].Start()
-				u.Processes[1].Start()
-				u.Converge()
-				for range u.Processes {
-					reader := logIn(t, u, 1)
-					reader.requireBlocks(0, 8, 2)
-					reader.requireBlocks(8, 4, 0)
-					reader.requireBlocks(12, 4, 3)
-					reader.requireBlocks(16, 284, 1)
-					if u.Record.IsRedundant() {
-						failOver(u)
-					}
-				}
+				requireIntactReplicas(t, u)
 			})
 		}
 	}
+}
+
+func TestDamagedBlockUnderTwoDamagedTablesIsRepairedFromAStaleSecondary(t *testing.T) {
+	skipWithoutRing(t)
+	t.Parallel()
+	u, _ := startDegradedPair(t, false)
+	for name, index := range map[string]int64{ringTableFileNames[0]: 0, ringTableFileNames[1]: 0, ringHomeFileName: 20} {
+		writePage(t, u.Processes[0], name, index, make([]byte, base.BlockSize))
+	}
+	requireIntactReplicas(t, u)
 }
 
 func TestLostWritesToTheRingNeverGiveTheOldDataOfAPeer(t *testing.T) {
@@ -132,8 +151,10 @@ func TestLostWritesToTheRingNeverGiveTheOldDataOfAPeer(t *testing.T) {
 	for range u.Processes {
 		reader := logIn(t, u, 1)
 		requireError(t, reader.runCommand(newRead(0, 1)), scsi.SenseUnrecoveredReadError.Err())
+		reader.requireBlocks(1, 7, 2)
 		reader.requireBlocks(8, 4, 0)
-		reader.requireBlocks(256, 44, 1)
+		reader.requireBlocks(12, 4, 3)
+		reader.requireBlocks(16, 284, 1)
 		if u.Record.IsRedundant() {
 			failOver(u)
 		}

@@ -155,18 +155,62 @@ func TestLostWritesToEveryTableAndTheDataNeverGiveOldData(t *testing.T) {
 	}
 }
 
+func TestOneDamagedBlockUnderTwoDamagedTablesKeepsItsChecksum(t *testing.T) {
+	t.Parallel()
+	for _, block := range []BlockNumber{0, 100, BlocksPerRegion - 1} {
+		s := newSimulatedStore(t)
+		s.saveAll()
+		s.destageAll()
+		var expected, actual [1]Change
+		require.NoError(t, s.ReadVersions(nil, block, expected[:]))
+		disk := s.disk.KillProcess()
+		for name, index := range map[string]int64{tableFileNames[0]: 0, tableFileNames[1]: 0, homeFileName: int64(block)} {
+			disk.damageBlock(name, index, func(content []byte) { clear(content) })
+		}
+		s = s.reopen(disk)
+		if corrupt := s.listCorruptBlocks(); !slices.Equal(corrupt, []BlockNumber{block}) {
+			t.Errorf("%d blocks are corrupt, expected only block %d", len(corrupt), block)
+		}
+		if require.NoError(t, s.ReadVersions(nil, block, actual[:])); actual[0].Checksum != expected[0].Checksum {
+			t.Errorf("block %d has checksum %#x, expected %#x", block, actual[0].Checksum, expected[0].Checksum)
+		}
+	}
+}
+
+func TestUnreadableEntriesAreListedOnlyIfTheirRegionHasChanged(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 0, 4)
+	s.destageAll()
+	s.saveChange(ChangeWrite, 0, 1)
+	s.saveChange(ChangeWrite, 3, 1)
+	s.failReads(tableFileNames[0], tableFileNames[1], homeFileName)
+	for since, expected := range map[Sequence][]BlockNumber{0: {0, 1, 2, 3}, 1: {0, 3}} {
+		var listed []BlockNumber
+		require.NoError(t, s.ListChanges(since, base.DeviceRange{End: 4 * blockSize}, func(change Change) error {
+			listed = append(listed, change.Block)
+			return nil
+		}))
+		if !slices.Equal(listed, expected) {
+			t.Errorf("blocks %v are listed since record %d, expected %v", listed, since, expected)
+		}
+	}
+}
+
 func TestLostEntriesAreListedAfterARestart(t *testing.T) {
 	t.Parallel()
 	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 2, 1)
 	s.loseWritesToFiles(tableFileNames[0], tableFileNames[1], homeFileName)
+	s.disk.damageBlock(homeFileName, 2, func(block []byte) { clear(block) }) // The parity corrects only one block.
 	s.saveChange(ChangeWrite, 1, 1)
 	s.destageAll()
 	s = s.reopen(s.disk.applyCrash(dropBlock))
 	if actual := s.ListDamagedRanges(); !slices.Equal(actual, []base.DeviceRange{{End: regionSize}}) {
 		t.Errorf("damaged ranges are %v, expected the first region", actual)
 	}
-	s.verifyPrefix(3, 0)
-	for since, expected := range map[Sequence]bool{2: true, 3: false} {
+	s.verifyPrefix(4, 0, 2)
+	for since, expected := range map[Sequence]bool{3: true, 4: false} {
 		isListed := false
 		require.NoError(t, s.ListChanges(since, base.DeviceRange{End: blockSize}, func(Change) error { isListed = true; return nil }))
 		if isListed != expected {

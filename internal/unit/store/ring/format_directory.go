@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	regionRecordSize       = 56
+	regionRecordSize       = 60
 	regionRecordsPerSector = 8
 	// regionsPerGroup regions have their records in one page of the directory.
 	regionsPerGroup = regionRecordsPerSector * sectorsPerPage
@@ -59,14 +59,39 @@ func (c *regionChecksums) computeDigest() uint32 {
 	return digest
 }
 
+func (c *regionChecksums) computeParity() (parity Checksum) {
+	for _, checksum := range c {
+		parity ^= checksum
+	}
+	return parity
+}
+
+// correctOne replaces one wrong checksum among suspects. The parity of record gives the error, and its digest the block.
+// It never selects the wrong block for one error. Several errors pass for one about once in 2^32 per suspect.
+func (c *regionChecksums) correctOne(record *regionRecord, suspects *blockSet) (isCorrected bool) {
+	difference := c.computeParity() ^ record.parity
+	var matches []int
+	for index := range BlocksPerRegion {
+		if c[index] ^= difference; suspects.hasBlock(index) && c.computeDigest() == record.digest {
+			matches = append(matches, index)
+		}
+		c[index] ^= difference
+	}
+	if len(matches) == 1 {
+		c[matches[0]] ^= difference
+	}
+	return len(matches) == 1
+}
+
 // regionRecord is the parent of a page of the table. It has what is needed to rebuild that page from the data, and to verify the result.
 type regionRecord struct {
 	// position is that of the page's last write, or 0 if the region has no page.
 	position position
 	// maxNumber is at least each change number in the page, including those that are lost.
 	maxNumber Sequence
-	// digest is that of the regionChecksums of the page.
+	// digest and parity are those of the regionChecksums of the page.
 	digest          uint32
+	parity          Checksum
 	hasInvalidBlock bool
 	// allocated has the blocks that are not holes.
 	allocated blockSet
@@ -91,6 +116,7 @@ func (g *groupRecords) encode(page []byte) {
 		byteOrder.PutUint64(encoded, uint64(record.position))
 		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber))
 		byteOrder.PutUint32(encoded[16:], record.digest)
+		byteOrder.PutUint32(encoded[56:], uint32(record.parity))
 		if record.hasInvalidBlock {
 			encoded[20] = 1
 		}
@@ -105,7 +131,7 @@ func (g *groupRecords) decode(page []byte) {
 		encoded := sliceRegionRecord(page, index)
 		g[index] = regionRecord{
 			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:])),
-			digest: byteOrder.Uint32(encoded[16:]), hasInvalidBlock: encoded[20] != 0,
+			digest: byteOrder.Uint32(encoded[16:]), parity: Checksum(byteOrder.Uint32(encoded[56:])), hasInvalidBlock: encoded[20] != 0,
 		}
 		for wordIndex := range g[index].allocated {
 			g[index].allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])

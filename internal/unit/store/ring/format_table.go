@@ -90,6 +90,6 @@ func (p tablePage) computeRecord(reflected position, lostBound Sequence) regionR
 		record.maxNumber = max(record.maxNumber, stored.number)
 		record.hasInvalidBlock = record.hasInvalidBlock || stored.kind == ChangeInvalidate
 	}
-	record.digest = checksums.computeDigest()
+	record.digest, record.parity = checksums.computeDigest(), checksums.computeParity()
 	return record
 }

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -70,7 +71,7 @@ func (e *engine) findCandidates(since Sequence, bounds blockSpan) *changeCandida
 }
 
 // listChanges implements Store.ListChanges with the versions of source.
-func (c *changeCandidates) listChanges(source Store, since Sequence, extent base.DeviceRange, visit func(Change) error) error {
+func (c *changeCandidates) listChanges(source *engine, since Sequence, extent base.DeviceRange, visit func(Change) error) error {
 	err := validateRange(extent, source.Size())
 	bounds, regions, buffer := getCoveringSpan(extent), c.wholeRegions.Clone(), make([]Change, BlocksPerRegion)
 	for region := range c.loggedSpans {
@@ -89,10 +90,16 @@ func (c *changeCandidates) listChanges(source Store, since Sequence, extent base
 		if len(versions) > 0 {
 			err = source.ReadVersions(nil, span.first, versions)
 		}
+		if _, isUnreadable := errors.AsType[*ChecksumError](err); isUnreadable { // Those entries count as lost.
+			err = nil
+		}
+		source.mutex.Lock()
+		lostBound := source.home.getOwner(region).getRecord(region).maxNumber
+		source.mutex.Unlock()
 		for err == nil && len(versions) > 0 {
 			change := mergeLeadingHoles(versions)
 			versions = versions[change.BlockCount:]
-			if change.Number > since {
+			if change.Number > since && (change.Number != MaxSequence || lostBound > since) {
 				err = visit(change)
 			}
 		}

@@ -143,10 +143,10 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 		s.destageAll()
 	},
 	ruleKeepTabledChecksum: func(s *simulatedStore) {
-		s.saveChange(ChangeWrite, 0, 3)
+		s.saveChange(ChangeWrite, 0, 4)
 		s.sweepDurable()
-		s.saveChange(ChangeWrite, 0, 1)
-		s.saveChange(ChangeDeallocate, 1, 1)
+		s.saveChange(ChangeWrite, 0, 2) // The parity would correct one block.
+		s.saveChange(ChangeDeallocate, 2, 1)
 		_, err := s.freeTail(minSegmentCount)
 		require.NoError(s.t, err)
 		s.damagePages(tableFileNames[:], zeroBytes)

@@ -39,6 +39,7 @@ type Store interface {
 	// ListChanges visits in address order, without Data, each version in extent whose Number is above
 	// since. It may miss changes that are appended meanwhile. It reads only the pages of the table
 	// that have such a version, so it omits a lost entry in a region that has not changed since.
+	// An unreadable entry counts as lost.
 	ListChanges(since Sequence, extent base.DeviceRange, visit func(Change) error) error
 	// ListDamagedRanges returns the regions that had an invalid block at Open, or have lost an entry since. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange

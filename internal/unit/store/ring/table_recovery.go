@@ -47,7 +47,8 @@ func (e *engine) recoverPage(region regionNumber, page tablePage) (readError err
 }
 
 // rebuildSectors fills the lost sectors of page. The record says which blocks are holes. The checksums of the others are
-// taken from the log or computed from the data, and count only if they have the record's digest (rule 7e).
+// taken from the log or computed from the data, and count only if they have the record's digest (rule 7e). One damaged
+// block gets its checksum from the record's parity, so that it alone is corrupt, and a mirror can prove its copy.
 // Change numbers cannot be rebuilt, so each block gets the highest of the region.
 func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page tablePage, lost sectorSet) (isRebuilt bool, readError error) {
 	checksums, changed := e.findLoggedChecksums(region, record.position)
@@ -65,6 +66,10 @@ func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page 
 	}
 	readError = e.computeHomeChecksums(region, &unknown, checksums)
 	isRebuilt = readError == nil && (checksums.computeDigest() == record.digest || !hasRule(ruleVerifyRebuiltPage))
+	if !isRebuilt && checksums.correctOne(record, &unknown) {
+		isRebuilt = true
+		e.markDamaged(region)
+	}
 	for index := range BlocksPerRegion {
 		switch {
 		case !lost.hasSector(index / tableEntriesPerSector):
