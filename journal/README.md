@@ -71,6 +71,7 @@
 | [stricter-fault-tests](decisions/stricter-fault-tests.md) | Fault tests that avoided bugs |
 | [switchover](decisions/switchover.md) | Switching over before an orderly stop |
 | [third-party-targets](decisions/third-party-targets.md) | Fencing on a third-party target |
+| [unit-conversion](decisions/unit-conversion.md) | Converting a unit's engine under load |
 | [unit-fencing](decisions/unit-fencing.md) | Fencing and rollback detection inside a unit |
 | [unit-store](decisions/unit-store.md) | The unit store |
 | [unit-suspicions](decisions/unit-suspicions.md) | Suspected faults of the units |

@@ -55,6 +55,7 @@ var (
 	AddUnit           = Endpoint[config.LogicalUnit, Empty]{"/v1/unit/add", false}
 	AddExternalUnit   = Endpoint[AddExternalUnitRequest, Empty]{"/v1/unit/add-external", false}
 	DrainUnit         = Endpoint[DrainUnitRequest, Empty]{"/v1/unit/drain", true}
+	ConvertUnit       = Endpoint[ConvertUnitRequest, Empty]{"/v1/unit/convert", true}
 	RemoveUnit        = Endpoint[NameRequest, Empty]{"/v1/unit/remove", false}
 	RecheckUnit       = Endpoint[RecheckUnitRequest, Empty]{"/v1/unit/recheck", true}
 	AddUnitReplica    = Endpoint[AddUnitReplicaRequest, Empty]{"/v1/unit/add-replica", false}

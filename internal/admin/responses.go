@@ -75,6 +75,7 @@ type Unit struct {
 	Space
 	HomeFileCount uint64        `json:"home_file_count"`
 	IsDraining    bool          `json:"draining"`
+	Conversion    Conversion    `json:"conversion,omitzero"`
 	IsExternal    bool          `json:"external"`
 	Replicas      []UnitReplica `json:"replicas"`
 }
@@ -85,6 +86,8 @@ type UnitReplica struct {
 	IsPrimary bool `json:"primary"`
 	IsUp      bool `json:"up"`
 	IsInSync  bool `json:"in_sync"`
+	// Engine is that of its store. It is empty while the replica is down or runs release 0.3.0, and for a third-party target.
+	Engine string `json:"engine"`
 	// HasOldDisk means that the replica has shown an old or empty disk since it was last in sync.
 	HasOldDisk bool `json:"old_disk"`
 	// IsDiskHung means that an access to its disk is overdue by several seconds.

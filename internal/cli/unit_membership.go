@@ -25,14 +25,17 @@ func fetchUnits(ctx context.Context, s *session) ([]admin.Unit, error) {
 }
 
 func printUnits(t *table, units []admin.Unit) {
-	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS")
+	t.addRow("UNIT", "STATE", "ALLOCATED", "REPLICA", "REPLICA STATE", "ISCSI ADDRESS", "ENGINE")
 	for _, unit := range units {
 		if unit.IsDraining {
 			unit.State += ", draining"
 		}
+		if unit.Conversion.Step != "" {
+			unit.State += ", converting"
+		}
 		cells := []any{unit.Name, unit.State, formatSpace(unit.Space)}
 		for _, replica := range unit.Replicas {
-			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress)...)
+			t.addRow(append(cells, replica.Name, describeReplica(replica), replica.ISCSIAddress, replica.Engine)...)
 			cells = []any{blankCell{}, blankCell{}, blankCell{}}
 		}
 	}

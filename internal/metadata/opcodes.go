@@ -112,6 +112,8 @@ var commandTypes = [...]commandType{
 
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 
+	150: describe[ConvertUnit]().since(base.ClusterVersion7),
+
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 
 	160: describe[StartArchive]().since(base.ClusterVersion7),

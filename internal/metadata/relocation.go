@@ -9,6 +9,7 @@ import (
 )
 
 // DrainUnit starts or cancels the draining of a unit. A draining unit gets no new files or extents.
+// Either ends a conversion, which would otherwise cancel the drain or wait for it.
 type DrainUnit struct {
 	Unit     base.UnitID
 	Draining bool
@@ -16,7 +17,7 @@ type DrainUnit struct {
 
 func (c DrainUnit) apply(s *State) (Unit, error) {
 	unit, err := s.updateUnit(c.Unit, func(unit *Unit) error {
-		unit.Draining = c.Draining
+		unit.Draining, unit.Conversion = c.Draining, ConversionNone
 		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
 		return nil
 	})

@@ -81,7 +81,8 @@ type Unit struct {
 	RestoredLog               RestoredLog `since:"5"`
 	Archive                   UnitArchive `since:"7"`
 	// TrustedProcessID is that of the latest TrustReplica.
-	TrustedProcessID uint64 `since:"7"`
+	TrustedProcessID uint64         `since:"7"`
+	Conversion       ConversionMode `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

@@ -92,6 +92,7 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.AddUnit, leader.addUnit)
 	addChange(r, admin.AddExternalUnit, leader.addExternalUnit)
 	addChange(r, admin.DrainUnit, leader.drainUnit)
+	addChange(r, admin.ConvertUnit, leader.convertUnit)
 	addChange(r, admin.RemoveUnit, leader.removeUnit)
 	addChange(r, admin.RecheckUnit, leader.recheckUnit)
 	addChange(r, admin.AddUnitReplica, leader.addUnitReplica)

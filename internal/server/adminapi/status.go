@@ -59,6 +59,7 @@ func (l leader) summarizeCluster() admin.Status {
 	status.Warnings = append(status.Warnings, l.Units.ListArchiveWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	status.Warnings = append(status.Warnings, l.listPathWarnings()...)
+	status.Warnings = append(status.Warnings, listConversionWarnings(status.Units)...)
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}

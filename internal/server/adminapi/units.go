@@ -44,6 +44,7 @@ func (l leader) describeUnit(unit metadata.Unit) admin.Unit {
 		Space:         describeSpace(l.state.GetUnitSpace(unit.ID)),
 		HomeFileCount: unit.HomeFileCount,
 		IsDraining:    unit.Draining,
+		Conversion:    l.describeConversion(unit),
 		IsExternal:    unit.ThirdParty,
 		Replicas: convertSlice(unit.Replicas, func(replica metadata.Replica) admin.UnitReplica {
 			return l.describeReplica(unit, replica)
@@ -66,7 +67,7 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 		IsUp:       l.Units.GetReplicaStatus(unit.ID, replica.Name) != nil || unit.ThirdParty && l.Units.IsReachable(unit.ID),
 	}
 	if status := l.Units.GetReplicaStatus(unit.ID, replica.Name); status != nil {
-		result.IsDiskHung = status.IsDiskHung
+		result.IsDiskHung, result.Engine = status.IsDiskHung, status.Engine
 	}
 	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {

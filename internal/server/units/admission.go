@@ -25,6 +25,7 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case len(r.listAwaitedHosts(unit)) > 0:
+		case l.isDiscardDue(unit, r.address) && l.findServingPrimary(unit) == nil:
 		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
 			// A primary whose reconciliation waits for a lost secondary serves with ReconciledTerm 0. Each of its
 			// statuses extends witnessDeadline, so mayResume would withhold the next epoch from it for ever.
@@ -71,6 +72,7 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 		Admissions:     l.listAdmissions(state),
 		HighestKey:     state.HighestKey(),
 		Mirror:         getAssignment(unit, r.address),
+		DiscardsStore:  l.isDiscardDue(unit, r.address) && l.findServingPrimary(unit) != nil,
 		PermitsRecords: state.GetClusterVersion() >= base.ClusterVersion7,
 	}
 	status, err := sendReconciliation(ctx, client, request, maxRangesPerRequest)

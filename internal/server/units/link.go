@@ -37,6 +37,7 @@ type link struct {
 	reuseLog      reuseWriter
 	frees         *freeQueue
 	archiveStatus archiveStatus
+	conversion    conversionProgress
 	// labelSession is the data session during which checkLabel last passed.
 	labelSession atomic.Pointer[initiator.Session]
 	// labeledLog is the log that the writer has last found in the label or put there, or nil.
@@ -79,7 +80,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet, l.convertUnit} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

@@ -1,0 +1,156 @@
+package units
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
+)
+
+// Only the mode of a conversion is replicated. Each step follows from it and from the replicas' statuses, so a new
+// leader continues anywhere. A replica of a pair is emptied only after all of these, within one term:
+//
+//  1. In its last epoch, the primary found every block intact on both replicas.
+//  2. The other replica passed the checks of any failover, and a committed epoch has only that one in sync.
+//  3. The other replica serves in that epoch.
+
+// conversionProgress is what one term knows about the conversion of a unit.
+type conversionProgress struct {
+	// discardSet is the set that this leader has proposed in order to empty its secondary, or nil.
+	discardSet atomic.Pointer[base.ReplicaSet]
+	// step describes what the conversion does or waits for.
+	step atomic.Pointer[string]
+}
+
+// GetConversionStep describes what the conversion of a unit does or waits for, or returns "" without one.
+func (m *Manager) GetConversionStep(unit metadata.Unit) string {
+	if unit.Conversion == metadata.ConversionNone {
+		return ""
+	}
+	if l, found := m.links.find(unit.ID); found {
+		if step := l.conversion.step.Load(); step != nil && *step != "" {
+			return *step
+		}
+	}
+	return "starting"
+}
+
+// isDiscardDue reports whether the replica at address must empty its store before it follows the primary of unit.
+func (l *link) isDiscardDue(unit metadata.Unit, address metadata.Replica) bool {
+	set := l.conversion.discardSet.Load()
+	return set != nil && *set == unit.Mirror && unit.Conversion != metadata.ConversionNone && !unit.IsInSync(address)
+}
+
+func (l *link) convertUnit(ctx context.Context) {
+	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
+		var step string
+		var err error
+		if unit.Conversion != metadata.ConversionNone {
+			step, err = l.advanceConversion(ctx, unit, isReady)
+		}
+		l.conversion.step.Store(&step)
+		l.logFailure(ctx, "cannot advance the conversion", err)
+	})
+}
+
+func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isReady bool) (step string, err error) {
+	statuses, _ := l.listStatuses(unit)
+	primary := l.findServingPrimary(unit)
+	if step := explainReplicaWait(unit, statuses); step != "" {
+		return step, nil
+	} else if !isReady || primary == nil {
+		return "waiting for the unit to be in service", nil
+	}
+	index := unit.Mirror.PrimaryIndex
+	if secondary := statuses[unit.Mirror.GetSecondaryIndex()]; secondary != nil && secondary.Engine != control.RingEngine {
+		index = unit.Mirror.GetSecondaryIndex()
+	}
+	if statuses[index].Engine == control.RingEngine {
+		_, err = metastore.Propose(l.leader, metadata.ConvertUnit{Unit: l.id})
+		return "finishing", err
+	}
+	if step := l.explainDrainWait(unit); step != "" {
+		return step, nil
+	}
+	primaryStatus := statuses[unit.Mirror.PrimaryIndex]
+	switch {
+	case len(unit.Replicas) == 1 && unit.Conversion == metadata.ConversionInPlace:
+		return "waiting for a second replica", nil
+	case len(unit.Replicas) == 1:
+		return "copying the empty store", primary.client.ConvertStore(ctx, primaryStatus.ProcessID)
+	case primaryStatus.Conversion.VerifiedEpoch != unit.Mirror.Epoch:
+		return "verifying both replicas", primary.client.VerifyPair(ctx, primaryStatus.ProcessID)
+	default:
+		return "emptying replica " + unit.Replicas[index].Name, l.excludeReplica(unit, statuses, index)
+	}
+}
+
+// explainReplicaWait returns "" if every replica answers, is in sync, and can be converted.
+func explainReplicaWait(unit metadata.Unit, statuses [metadata.MaxReplicasPerUnit]*control.Status) string {
+	for index, address := range unit.Replicas {
+		switch status := statuses[index]; {
+		case status == nil:
+			return fmt.Sprintf("waiting for replica %s to answer", address.Name)
+		case status.Engine == "":
+			return fmt.Sprintf("waiting for the upgrade of replica %s", address.Name)
+		case status.Conversion.Error != "":
+			return fmt.Sprintf("waiting to retry after a failure of replica %s: %s", address.Name, status.Conversion.Error)
+		case !unit.IsInSync(address):
+			return "resynchronizing replica " + address.Name
+		}
+	}
+	return ""
+}
+
+// explainDrainWait returns "" once the unit of a drained conversion holds nothing that is needed from it alone.
+func (l *link) explainDrainWait(unit metadata.Unit) string {
+	if unit.Conversion != metadata.ConversionDrained {
+		return ""
+	}
+	var isEmpty, isZeroed bool
+	l.leader.View(func(state *metadata.State) {
+		isEmpty, isZeroed = state.IsUnitEmpty(unit), len(listFreedRanges(state, unit)) == 0
+	})
+	switch {
+	case !isEmpty:
+		return "moving its data to the other units"
+	case !hasArchiveMoved(unit, l.listArchiveCandidates()):
+		return "moving the metadata archive to the other units"
+	case !isZeroed: // The conversion would copy the stale data.
+		return "releasing its space"
+	default:
+		return ""
+	}
+}
+
+// hasArchiveMoved reports whether the other units have taken over as much of the archive as they
+// can. With fewer than archiveMemberCount of them, unit keeps its areas, and they are converted with it.
+func hasArchiveMoved(unit metadata.Unit, candidates []archiveCandidate) bool {
+	others := slices.DeleteFunc(candidates, func(c archiveCandidate) bool { return c.ID == unit.ID || c.Draining || !c.isReachable || c.isStalled })
+	isMissingMember := slices.ContainsFunc(others, func(c archiveCandidate) bool { return !c.Archive.IsMember })
+	return !unit.Archive.HasAreas() || len(others) < archiveMemberCount && !isMissingMember
+}
+
+// excludeReplica begins an epoch without the replica at index, if that would also follow its orderly stop.
+func (l *link) excludeReplica(unit metadata.Unit, statuses [metadata.MaxReplicasPerUnit]*control.Status, index int) error {
+	if next, isKnown := l.planMirror(unit); !isKnown || next != unit.Mirror {
+		return nil
+	}
+	stopping, remainingIndex := *statuses[index], 1-index
+	stopping.IsStopping, statuses[index] = true, &stopping
+	next := control.PlanReplicaSet(unit.Mirror, l.getIdentity(unit, false), statuses)
+	if next != unit.Mirror.BeginEpoch(remainingIndex) || !l.mayBeOnlyCopy(unit, remainingIndex, statuses[remainingIndex]) {
+		return nil
+	}
+	if err := l.trustWitnessedPrimary(unit, remainingIndex); err != nil {
+		return err
+	}
+	l.conversion.discardSet.Store(&next)
+	_, err := metastore.Propose(l.leader, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name})
+	return err
+}
