@@ -30,17 +30,15 @@ It is on ([decision](decisions/metadata-archive.md)).
 | Condition for the default | State |
 |---|---|
 | No slower than `log` through a pair | Not met: the shared disk saturates. [ring-speed](decisions/ring-speed.md) has the next steps |
-| CI with the ring as the default | The scripts and most packages passed. Not run: `test/migration`, most of `test/interop`, most of the race detector. The parent process in `internal/unit` must then select `log` |
-| 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other had the `bench` violation below |
+| CI with the ring as the default | Every suite has passed with it once, the race detector, `test/migration` and `test/interop` included |
+| 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other met an error of the checker, which is fixed |
 | The promise checker on ext4 and XFS | 11 runs of 75 s with 523 faults of units were clean |
 | Space and write amplification | 1.19 and 1.23, before the third checkpoint was added |
-| CPU, also for 512-byte writes; restart time with a large log; extent counts; sequential reads; tmpfs | Not measured |
+| Restart time, extent counts, sequential reads | [Measured](../docs/performance.md#sizing-the-ring) on a busy machine. Repeat them on a quiet one. Random first writes fragment the home files |
+| CPU, also for 512-byte writes; tmpfs | Not measured |
 
-No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test has a log above about 200 MiB. `unit convert` is not begun.
+No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test has a log above about 200 MiB. Only its author has tested `unit convert`, with kills but no power loss or full disk. It does not yet know layers.
 The ring and the `log` engine each have their own non-temporal copy and block helpers.
-
-**The `bench` violation** (seed 7045 at 2069ad6): a destination wrote 3.4 s before the killed source's key was preempted. The source had been killed during two ordinary migrations, and the leader granted both images without a recall.
-So the source had most likely returned its layouts at the destinations' opens, and no fence was due. `recordMove` expects a fence whenever the source is disabled. The checker is unchanged, and no script has confirmed this.
 
 ## Record replication
 

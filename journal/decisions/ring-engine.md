@@ -90,5 +90,5 @@ A program that keeps taking every free block still wins that race.
 
 Nothing more was found by 5,760 cases of a crash and damage to two random files (`TestCrashAndDamageToAnyTwoFilesNeverGiveWrongData` with 120 seeds), or by
 `ring_loses_data_to_disk_faults.py` on ext4 and XFS, unmirrored and in ring and mixed pairs. The black-box checker had no violation, error or hang in 8 runs of 75 s
-with 365 power losses, kills, old disks, bit flips and full disks. Of 50 runs of `bench --random-faults 2`, of 30 s each, none lost data or hung. One reported a takeover before a preempt, which is unexplained:
-the source had been killed during a handoff, so the checker may have mistaken that for a forced takeover.
+with 365 power losses, kills, old disks, bit flips and full disks. Of 50 runs of `bench --random-faults 2`, of 30 s each, none lost data or hung. One reported a takeover before a preempt, which was an error of the checker:
+the source had returned its layout at the destination's open and was then killed, so no fence was due. `TestSourceThatFallsSilentInAHandoffIsFencedIfItHoldsALayout` scripts both cases.
