@@ -48,7 +48,7 @@ type Unit struct {
 
 // NewUnit returns the default unit configuration.
 func NewUnit() Unit {
-	return Unit{ResyncRate: 256 * MiB, ScrubInterval: Duration{24 * time.Hour}, ScrubRate: 32 * MiB}
+	return Unit{ResyncRate: 512 * MiB, ScrubInterval: Duration{24 * time.Hour}, ScrubRate: 32 * MiB}
 }
 
 // Validate implements File.

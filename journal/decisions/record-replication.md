@@ -6,7 +6,7 @@ The first mirror protocol, `fencefs-mirror/2`, knows what a secondary lacks only
 14-32 hours with one copy for 10 TiB, at every upgrade. Its stream also blocks the primary's writes once 8 MiB are queued, even for a secondary that is not in sync.
 
 Commit d32b209 had solved the first with numbered records, and was withdrawn for failures that turned out to be a [livelock in the leader](../bugs/unit/unreconciled-primary-never-gets-next-epoch.md) and a fault injector.
-This is its port, as `fencefs-mirror/3`. It is off (`mirror_records`) until it has passed long fault runs on block devices.
+This is its port, as `fencefs-mirror/3`. It was behind the setting `mirror_records` until a model tester had checked it, and is now the protocol of every ring pair.
 
 ## What it gains
 
@@ -77,9 +77,39 @@ A record needs nothing but its own message, so receiving, decrypting and applyin
 - 12 random fault runs of `bench` with 40 s each, and 150 seeds of `test/cluster`, had no violation or stall.
 - An independent checker ran 240 unit faults in 9 minutes on ext4 and XFS over block devices that lose power, with old, full and slow disks. It found no violation, hang or stall.
 
+## What a model tester found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Two damaged tables and one damaged block gave `EIO` for 256 blocks | The digest showed that a block was wrong, but not which | [A parity in the directory](../bugs/unit/ring-damaged-block-under-damaged-tables.md) |
+| A catch-up was retried without end | An unreadable table failed the listing, the search for holes and the repair, on either replica | Such entries count as lost. The primary gives a page up after 5 s, for at most 64 MiB, and copies its blocks once they are readable |
+| A starved pair lost its stream | The guess had been the 15 s timeout. The log shows that the secondary closed first, which only its 1.2 s of silence does | Nothing waits for a secondary's socket, so it now ends a silent stream only for a new one. The primary counts unread bytes in the kernel as an answer. A closed stream logs which timeout closed it |
+| A repair made writes wait for a secondary that was not in sync | It fetched the block again under its range lock | The checksum is the whole proof, and is compared under the lock |
+| A pass could miss a range that was added during its stream | It kept the bounds of the stream's start | It reads them after it has attached |
+| `bench` left flipped bits on a secondary (seed 8002) | Its scrub reported success while the pair had no stream, for lack of a leader | That is an error, and is retried |
+
+The starvation was not reproduced: 12 pairs under the race detector on a third of a core were too slow for the test, but kept their streams. A primary still ends a stream whose secondary really sends nothing for 1.2 s.
+
+New tests cover an abandoned pass, a listing of 1 TiB with over 65,536 ranges on each replica, a peer of 0.3.0 in both roles, and a real rise to version 7.
+Of 72 random fault runs of `bench`, 30 s each, none had a violation, and 69 ended with equal digests. One was seed 8002. The other two made no progress for 90 s while every process on the machine
+stalled, most likely for lack of memory; their seeds passed afterwards.
+
+These figures are from one machine of 32 cores at a load of 90-230, with both replicas on it, so only their order of magnitude holds.
+
+| | Result |
+|---|---|
+| Units' CPU in µs per 4 KiB write, at 40,000/s on tmpfs, alternately | `/2`: 26.3, 27.4, 28.4. `/3`: 25.1, 26.3, 28.3 |
+| The same for 512 bytes | `/2`: 26.3, 28.2, 30.0. `/3`: 24.9, 29.3, 31.4 |
+| Idle rebuild of 1 GiB on ext4, MB/s, by `resync_rate` | 256 MiB: 268. 640 MiB: 620, 657. Unlimited, on tmpfs: 675, 758 |
+| Rebuild under a closed loop of 4 KiB writes, on tmpfs: MB/s, and guests' rate against the 3 s before | 256 MiB: 262, 64%. 640 MiB: 561, 106%. Unlimited: 463, 141% |
+| The same on ext4 | 256 MiB: 165, 105%. 512 MiB: 324, 58%; 259, 156%; 264, 108%. 640 MiB: 404, 67%; 425, and the load had probably ended |
+| A restart of each of 32 replicas in turn, on ext4, under 4,000 requests/s | 52 s, no error, longest sync 364 ms |
+
+The default of `resync_rate` rose to 512 MiB, the lowest round value above 500 MB/s. Other work on the machine hides what a rebuild costs the guests.
+Four of those six runs on ext4 had a sync of 1.3-9.1 s. Their load saturated the disk, and whether the rebuild had a part is unknown.
+
 ## Left open
 
 - A catch-up no longer reads unchanged blocks, so it no longer repairs them by accident. `bench` therefore scrubs after flipped bits. A replica that has shown corruption should get an early scrub.
 - A primary that is reverted with its memory, and then issues more records than its secondary has, is not detected. `/2` has the same gap. Only a hash of the records would close it.
-- The repair of a corrupt block holds its range lock while it waits for the secondary, so a slow one can then delay some writes although it is not in sync.
-- While both tables of a changed region are unreadable on either replica, the catch-up fails and is retried.
+- The primary keeps its unreadable blocks only in memory. If it alone restarts before they are readable, the secondary gets them at the next scrub.

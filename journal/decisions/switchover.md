@@ -49,4 +49,16 @@ These found nothing:
 | A peer of 0.3.0; servers of 0.3.0 | 7 stops. Those servers ignore the request, so the replica exits after 1 s |
 | `bench --workload smoke` with 32 `stop_unit` events on 8 pairs, NBD, record replication, 2,000 requests/s, ext4 on a busy machine | The longest sync took 45 ms |
 
-A stop of a replica whose own disk hangs was not tried: closing the store waits for that disk.
+A replica whose own disk hung left its pair at once, but never exited, because closing the store waits for that disk. It now exits with an error once its watchdog calls the disk hung.
+
+## A killed primary
+
+The leader polls the primary as soon as its session ends. If the port refuses the connection, the primary of a pair in sync counts as down. The promotion needs a status that the secondary
+was asked for after that, and the check of its disk, so a pair that is killed at one instant stays in sync. Kills that are tens of milliseconds apart now leave only the second replica in sync.
+
+The longest sync of `bench --workload smoke` with one ring pair on tmpfs and 3,000 requests/s, alternately, at a load of about 90 on 32 cores:
+
+| The primary is, in ms | Before | After |
+|---|---|---|
+| Killed | 1,289; 1,337; 1,378 | 49; 54; 44 |
+| Paused | Not measured | 1,253; 1,393; 1,376 |

@@ -157,8 +157,8 @@ func (c FaultClient) GetDigest(ctx context.Context) (digest uint32, err error) {
 	return digest, err
 }
 
-// ScrubUnchangedData makes a primary that sends records scrub both replicas at full speed, because its
-// catch-up reads only the changed blocks. It has no effect on any other replica.
+// ScrubUnchangedData makes a primary with a ring scrub both replicas at full speed, because its catch-up reads only
+// the changed blocks. It fails unless the pair is in sync, and has no effect on a secondary or another engine.
 func (c FaultClient) ScrubUnchangedData(ctx context.Context) error {
 	return c.call(ctx, http.MethodPost, ScrubPath, struct{}{}, nil)
 }

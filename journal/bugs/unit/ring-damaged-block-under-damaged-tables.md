@@ -1,0 +1,14 @@
+# One damaged block under two damaged tables made its whole region unreadable
+
+**Found by** a model tester of the ring.
+
+**Symptom.** A primary had a damaged sector in both copies of its table, and a damaged block under it, while its secondary was out of sync. Up to 256 blocks gave `EIO` on both replicas, although each had an intact copy.
+
+**Cause.** The table is rebuilt from the data and verified by the directory's digest. That showed an error, but not its block, so no block and no copy of the secondary had a proof.
+
+**Fix.** The directory also has the XOR of the region's checksums. It gives the error of one checksum, and the digest matches for only one block.
+The alternative was to try the secondary's copies against the digest. That needs no new field and covers several blocks, but does nothing without a mirror, or if the damaged block has changed since.
+
+**Test.** `TestOneDamagedBlockUnderTwoDamagedTablesKeepsItsChecksum`, `TestDamagedBlockUnderTwoDamagedTablesIsRepairedFromAStaleSecondary`.
+
+**Cost.** 64 instead of 56 MiB of memory per TiB. Several damaged blocks are still a [known issue](../../../docs/known-issues.md), and pass for one about once in 2^24 such regions.
