@@ -22,6 +22,12 @@ func (e *engine) Append(record Record) error {
 		return err
 	}
 	defer e.mutex.Unlock()
+	e.appendRecordLocked(record)
+	return nil
+}
+
+// appendRecordLocked requires space for record in the log and in the reserve.
+func (e *engine) appendRecordLocked(record Record) {
 	head := Head{max(e.appendedHead.Sequence, record.Sequence), max(e.appendedHead.FlushCounter, record.FlushCounter)}
 	if e.log.head-e.log.sealed+position(len(record.Changes)) > 1+maxFrameEntries {
 		e.sealFrame(frameEndsRecord)
@@ -34,9 +40,12 @@ func (e *engine) Append(record Record) error {
 		change := &record.Changes[index]
 		number := cmp.Or(change.Number, record.Sequence, InitialSequence)
 		p, added := e.appendEntry(newEntry(change.Kind, change.Block, change.BlockCount, number, change.selectChecksum()))
-		copy(e.getSlotMemory(p), change.Data)
+		if change.Kind == ChangeWrite {
+			e.copyToSlot(p, change.Data)
+		}
 		e.indexNewChange(p, added)
 	}
+	fenceNonTemporalStores()
 	if head != e.appendedHead && e.log.sealed == e.log.head {
 		e.openFrame()
 	}
@@ -44,7 +53,18 @@ func (e *engine) Append(record Record) error {
 	if e.log.sealed != frameStart { // Nobody may see the cursor sealed inside a record.
 		e.sealFrame(frameEndsRecord)
 	}
-	return nil
+}
+
+// copyToSlot bypasses the processor's cache for a mapped log, which is too long to stay there.
+func (e *engine) copyToSlot(p position, data []byte) {
+	if e.staging != nil {
+		copy(e.getSlotMemory(p), data)
+		return
+	}
+	if next := p + 1; next < e.log.limit {
+		prefetchMemory(&e.getSlotMemory(next)[0]) // It starts the page walk.
+	}
+	copyNonTemporal(e.getSlotMemory(p), data)
 }
 
 // indexNewChange completes added with what its block was before, and charges it to the reserve.
@@ -121,13 +141,19 @@ func (e *engine) lockWithSpace(changes []Change) error {
 	}
 }
 
-// lockWithSlots returns an error, or holds e.mutex while the log has slots for changeCount changes.
-func (e *engine) lockWithSlots(changeCount int) error {
+// countNeededSlots returns how many free slots a record of changeCount changes needs.
+func countNeededSlots(changeCount int) position {
 	// Headers: one for each full frame, the first, and two at the end of a segment.
 	slotCount := position(changeCount + changeCount/maxFrameEntries + 3)
 	if changeCount > 0 {
 		slotCount += counterSlotCount
 	}
+	return slotCount
+}
+
+// lockWithSlots returns an error, or holds e.mutex while the log has slots for changeCount changes.
+func (e *engine) lockWithSlots(changeCount int) error {
+	slotCount := countNeededSlots(changeCount)
 	e.mutex.Lock()
 	for e.failure == nil && e.log.head+slotCount > min(e.log.limit, e.log.durable+stagingSlotCount) {
 		if changeCount > 0 && e.reserve.isExhausted.Load() && e.log.head+slotCount > e.log.limit {

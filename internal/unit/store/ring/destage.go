@@ -22,14 +22,23 @@ type destageBatch struct {
 	reads, writes []transfer
 	// neededOffsets are the offsets in the log of the buffered blocks that do not just fill a gap.
 	neededOffsets []int64
+	relocations   []relocation
 }
 
 // survivor is a change that destaging copies.
 type survivor struct {
 	position position
-	// fillsGap marks a write that is superseded, and is copied only to join the requests of its neighbors.
-	fillsGap bool
+	action   destageAction
 }
+
+type destageAction uint8
+
+const (
+	copyHome destageAction = iota
+	// fillGap copies a superseded write home, only to join the requests of its neighbors.
+	fillGap
+	appendAgain
+)
 
 // addBlock plans a copy from logOffset. It reports false if the batch is full.
 func (b *destageBatch) addBlock(logFile deviceFile, logOffset int64, homeFile deviceFile, homeOffset int64) bool {
@@ -58,8 +67,8 @@ func (b *destageBatch) addBlock(logFile deviceFile, logOffset int64, homeFile de
 // copyBlocks runs and empties the batch.
 func (e *engine) copyBlocks() error {
 	b := &e.destager.destageBatch
-	reads, writes, neededOffsets := b.reads, b.writes, b.neededOffsets
-	b.reads, b.writes, b.neededOffsets, b.bufferedSize = reads[:0], writes[:0], neededOffsets[:0], 0
+	reads, writes, neededOffsets, relocations := b.reads, b.writes, b.neededOffsets, b.relocations
+	*b = destageBatch{buffer: b.buffer, reads: reads[:0], writes: writes[:0], neededOffsets: neededOffsets[:0], relocations: relocations[:0]}
 	for _, failed := range readWithRetry(&e.destager.device, reads) {
 		// A read may include unneeded blocks.
 		if slices.Contains(neededOffsets, failed.offset) {
@@ -69,6 +78,12 @@ func (e *engine) copyBlocks() error {
 			}
 		}
 	}
+	writes, err := e.relocateBlocks(relocations, writes)
+	if err != nil {
+		return err
+	}
+	e.destagedBytes.Add(uint64(len(writes)) * blockSize)
+	e.writtenBytes.Add(uint64(len(writes)) * blockSize)
 	if b.buffer != nil {
 		slices.SortStableFunc(writes, func(first, second transfer) int { return cmp.Compare(first.offset, second.offset) })
 		merged := writes[:0]
@@ -95,9 +110,9 @@ func (e *engine) appendSurvivors(survivors []survivor, start, end, roundEnd posi
 		}
 		switch previous = change; {
 		case isNeeded:
-			survivors, gapCount = append(survivors, survivor{position: p}), 0
+			survivors, gapCount = append(survivors, survivor{p, copyHome}), 0
 		case gapCount >= 0:
-			survivors, gapCount = append(survivors, survivor{p, true}), gapCount+1
+			survivors, gapCount = append(survivors, survivor{p, fillGap}), gapCount+1
 		}
 	}
 	return survivors[:len(survivors)-max(gapCount, 0)]
@@ -110,8 +125,8 @@ func (e *engine) canFillGap(p position, change *entry, roundEnd position) bool {
 	return e.staging != nil && !change.isSuperseded(p, roundEnd) && e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion())
 }
 
-// destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a).
-func (e *engine) destageChanges(start, end position) error {
+// destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a). With mayRelocate, it appends some again instead.
+func (e *engine) destageChanges(start, end position, mayRelocate bool) error {
 	d := &e.destager
 	_, segments := e.getLogSnapshot()
 	var changedFiles []deviceFile
@@ -119,9 +134,11 @@ func (e *engine) destageChanges(start, end position) error {
 	for partStart := start; partStart < end; partStart = partStart.segmentEnd() {
 		e.mutex.Lock()
 		d.survivors = e.appendSurvivors(d.survivors[:0], partStart, min(end, partStart.segmentEnd()), end)
+		if mayRelocate {
+			markRelocations(d.survivors, segments)
+		}
 		e.mutex.Unlock()
 
-		writtenBytes := uint64(0)
 		for _, next := range d.survivors {
 			change, logOffset := segments.getEntry(next.position), segments.getOffset(next.position)
 			file := e.home.getShard(change.block()).data
@@ -132,19 +149,19 @@ func (e *engine) destageChanges(start, end position) error {
 			if change.kind() != ChangeWrite {
 				continue
 			}
-			writtenBytes += blockSize
 			for !d.addBlock(e.logFile, logOffset, file, change.block().homeOffset()) {
 				err := e.copyBlocks()
 				if err != nil {
 					return err
 				}
 			}
-			if !next.fillsGap {
+			if next.action != fillGap {
 				d.neededOffsets = append(d.neededOffsets, logOffset)
 			}
+			if last := len(d.writes) - 1; next.action == appendAgain {
+				d.relocations, d.writes = append(d.relocations, relocation{change, d.writes[last]}), d.writes[:last]
+			}
 		}
-		e.destagedBytes.Add(writtenBytes)
-		e.writtenBytes.Add(writtenBytes)
 	}
 	err := e.copyBlocks()
 	if err != nil {

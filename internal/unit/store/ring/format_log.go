@@ -46,6 +46,8 @@ type entry struct {
 	previousChecksum Checksum
 	// successorDistance is 0, or how many slots later the block changes again. It is not stored, and unused for ChangeDeallocate.
 	successorDistance uint32
+	// relocationCount says how often destaging has appended this version again. It is not stored.
+	relocationCount uint8
 }
 
 // firstWriteFlag marks a change that fills a hole, and so has a claim on the reserve.

@@ -11,6 +11,8 @@ type reclaimGoal struct {
 	// idleLimit is 0, or the position up to which the head can advance while the store counts as idle.
 	idleLimit   position
 	isOversized bool
+	// mayRelocate is that of the last sizeRange.
+	mayRelocate bool
 }
 
 // activityTracker decides in each maintenanceInterval whether the log is drained.

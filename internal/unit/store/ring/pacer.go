@@ -55,14 +55,19 @@ type pacedDevice struct {
 func (d *pacedDevice) readBatch(transfers []transfer)  { d.runInParts(transfers, d.device.readBatch) }
 func (d *pacedDevice) writeBatch(transfers []transfer) { d.runInParts(transfers, d.device.writeBatch) }
 
+// selectDepth returns the depth of the next part.
+func (d *pacedDevice) selectDepth() int {
+	cursors, segments := d.engine.getLogSnapshot()
+	neededDepth := d.roundDepth
+	if cursors.limit-cursors.head < computeFreeTarget(len(segments.list))/4 {
+		neededDepth = maxPacedDepth
+	}
+	return d.pacer.selectDepth(cursors.head, neededDepth)
+}
+
 func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {
 	for len(transfers) > 0 {
-		cursors, segments := d.engine.getLogSnapshot()
-		neededDepth := d.roundDepth
-		if cursors.limit-cursors.head < computeFreeTarget(len(segments.list))/4 {
-			neededDepth = maxPacedDepth
-		}
-		budget := d.pacer.selectDepth(cursors.head, neededDepth)
+		budget := d.selectDepth()
 		if budget == maxPacedDepth || d.isMapped() {
 			budget = fullDepthRequestCount
 		}

@@ -44,12 +44,16 @@ type logDemand struct {
 }
 
 // sizeRange bounds the segments of the log. A shorter log grows when it runs out of free slots, and a longer one shrinks.
-type sizeRange struct{ lower, upper int }
+type sizeRange struct {
+	lower, upper int
+	// mayRelocate says that random writes are costly, and that the log has space to grow, as relocated blocks stay live in it.
+	mayRelocate bool
+}
 
 // computeSizeRange lets the log absorb the overwrites of its working set, but leaves half of the free space to others.
 func (d logDemand) computeSizeRange() sizeRange {
 	if d.isIdle {
-		return sizeRange{minSegmentCount, minSegmentCount}
+		return sizeRange{lower: minSegmentCount, upper: minSegmentCount}
 	}
 	freeSpace, storedData := float64(d.freeSpace), float64(d.storedData)
 	limit := min(max(freeSpace/2, min(fullDiskLogRatio*storedData, 0.8*freeSpace)), float64(d.capacity))
@@ -61,7 +65,10 @@ func (d logDemand) computeSizeRange() sizeRange {
 	}
 	limitCount := int(min(limit/segmentStride, maxSegmentCount))
 	usefulCount := max(busySegmentCount, (d.liveBlockCount*slotsPerLiveBlock+d.sweptRegionCount*slotsPerSweptRegion)/slotsPerSegment)
-	return sizeRange{max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), max(minSegmentCount, min(2*usefulCount, limitCount))}
+	return sizeRange{
+		lower: max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), upper: max(minSegmentCount, min(2*usefulCount, limitCount)),
+		mayRelocate: !d.isMapped && 2*usefulCount <= limitCount,
+	}
 }
 
 // computeFreeTarget returns the free slots below which destaging runs. They leave it time to run slowly.

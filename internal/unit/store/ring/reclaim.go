@@ -85,7 +85,10 @@ func (e *engine) freeTail(maxCount int) (hasProgress bool, err error) {
 	paced.roundDepth = computeRoundDepth(cursors.limit-cursors.head, len(segments.list))
 	end := min(cursors.tail.segmentStart()+computeRoundLength(len(segments.list), paced.pacer.depth, e.checkpoints.getSize()), cursors.swept)
 	if end > cursors.tail {
-		err = e.destageChanges(cursors.tail, end)
+		e.mutex.Lock()
+		mayRelocate := e.goal.mayRelocate && cursors.tail >= e.goal.drainEnd && len(segments.list) <= maxCount
+		e.mutex.Unlock()
+		err = e.destageChanges(cursors.tail, end, mayRelocate)
 	}
 	if errors.Is(err, errPostponed) {
 		end, err = cursors.tail, nil

@@ -11,7 +11,7 @@ type sizeRefusal struct {
 	segmentCount int
 }
 
-// measureSizeRange also updates goal.isOversized.
+// measureSizeRange also updates e.goal.
 func (e *engine) measureSizeRange() sizeRange {
 	_, availableBytes := e.measureSpace()
 	dataBytes := e.home.measureDataBytes()
@@ -27,7 +27,7 @@ func (e *engine) measureSizeRange() sizeRange {
 		demand.freeSpace = min(demand.freeSpace, uint64(e.refusal.segmentCount)*segmentStride)
 	}
 	size := demand.computeSizeRange()
-	e.goal.isOversized = count > size.upper
+	e.goal.isOversized, e.goal.mayRelocate = count > size.upper, size.mayRelocate
 	return size
 }
 

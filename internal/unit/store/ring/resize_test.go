@@ -126,6 +126,9 @@ func TestSizeRange(t *testing.T) {
 		"largest size": {logDemand{capacity: 1 << 50, freeSpace: 1 << 50, liveBlockCount: 100 * liveBlockCount}, 128},
 	} {
 		size := test.demand.computeSizeRange()
+		if expected := name == "working set" || name == "few blocks" || name == "sparse"; size.mayRelocate != expected {
+			t.Errorf("%s: mayRelocate is %t, expected %t", name, size.mayRelocate, expected)
+		}
 		if actual := float64(size.lower) * segmentSize / gibibyte; actual > test.expectedGiB || actual < 0.9*test.expectedGiB || size.upper < size.lower || size.upper > maxSegmentCount {
 			t.Errorf("%s: the range is %+v segments, expected about %v GiB", name, size, test.expectedGiB)
 		}

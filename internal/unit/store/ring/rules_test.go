@@ -119,6 +119,9 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleDestageOnlyDurable: destageBesideAnUnflushedOverwrite,
 	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
 	ruleCheckIncarnation:   replaceALostFrame,
+	ruleSyncRelocations:    relocateAndCutPower,
+	ruleRelocateOnlyIntact: relocateACorruptBlockBesideASavedRecord,
+	ruleRelocateOnlyLast:   overwriteDuringARelocation,
 
 	ruleVerifySegmentDigest:     loseHeaderOverATornFrame,
 	ruleCheckpointAfterRecovery: replaceALostFrame,
