@@ -53,13 +53,13 @@ A commit to an unwritten extent needs the file system's journal, so we expected 
 ## The size
 
 Always growing to half of the free space would give 128 GiB to a working set of 2 MiB. Growing while the tail has many live blocks never ends once cold blocks sit there. The index already counts the live blocks in the log,
-so the log grows to eight times those. An import makes it grow to its limit, which costs space and restart time until the unit is idle, but no extra writes.
+so the log grew to eight times those, and now grows to three. An import makes it grow to its limit, which costs space and restart time until the unit is idle, but no extra writes.
 
 On a disk of 1.25 times the data, half of the free space is only 0.12 of it. There the log may take up to 0.19 of the data and four fifths of the free space. A quota does not show in `statfs`, so a refused allocation counts as the end of the free space for a minute.
 
 A unit in a cluster is rarely without any write, so up to 256 slots a second count as idle.
 
-## Through a whole pair, it is not yet faster
+## Through a whole pair, it was at first slower
 
 A second VM of the same kind, whose host was busy (22 to 65 s of waiting for processors in each round of 4 minutes), with the mirror protocol of release 0.3.0:
 
@@ -74,12 +74,12 @@ fencefs bench --workload WORKLOAD --unit-engine ENGINE --interface vhost-user --
 | `curlew-unit-full`, ring | 87, 92, 94 | 68, 28, 12 | 7,583, 12,348, 7,852 | 1.19 | 1.23 |
 | `curlew-unit-full`, log | 94, 94, 91 | 9.0, 12, 16 | 440, 2,483, 2,550 | 1.29 | 1.22 |
 
-No run had a violation. The ring was worse in five of six, so it stays opt-in. `curlew-unit-wide` was cut off by our time limit during its final check, and gave no figure.
+No run had a violation. The ring was worse in five of six, so it stayed opt-in. `curlew-unit-wide` was cut off by our time limit during its final check, and gave no figure.
 
 Random first writes are the ring's worst case: each needs an allocation and a write at home, and a sparse region two table pages. One store with a log of 500 MiB saved 13,000 a second on the busy machine
 (`-working-set-mib 16000 -zipf 0 -no-prefill -space-ratio 0.12`).
 
-## Why the pair is slow: the disk is saturated
+## Why the pair was slow: the disk is saturated
 
 It is sustained saturation, not one stall. In no traced run did a single commit's write or sync take more than 0.23 s, or a single wait for slots more than 0.45 s. The workload is an open loop, so a shortfall becomes a backlog of seconds.
 
@@ -140,12 +140,65 @@ The log has 0.9 GB for a working set of 0.5 GB. It was full for half of the time
 - **The destager's syncs and checkpoints should overlap its copying.** They are a small part: copying alone fills 20 of 24 s.
 - **`fallocate`, growth or the sweep stall the commits.** On the empty disk, the allocations and syncs of `growLog` took under 0.3 s in a whole run.
 
-### What to try next
+## A shorter log, even pacing and relocation
 
-Nothing was changed, and the ring stays opt-in. None of these is measured:
+Six fresh 32-core AMD EPYC VMs, each with both replicas on one ext4 virtual disk without a journal. The ring used record replication, except where noted. On two of the VMs, fio with two jobs and 1 GiB gave
+1.9-3.1 GB/s with O_DSYNC, 110,000-120,000 random writes/s and 146,000-174,000 reads/s. No finished run had a violation. **Runs were short, and few were repeated or alternated three times.**
+The command is the one above, with 5-13 s of warm-up and 6-12 s measured. "0.3.0" is 23bc6d2; `log` and `in-place` are those engines in the ring's build, because 0.3.0 has no cold data.
 
-1. Lower `slotsPerLiveBlock` from 8 to 3 or 4, which tests the footprint directly. It costs random destaging, so compare both engines with the same 30 s of warm-up, and on a disk with steady bandwidth too.
-2. For a short log, append the tail's live blocks again if they are likely to be overwritten, in place of a random write each. The log engine relocates sequentially.
-3. Give each replica its own disk, as a real pair has. That halves the load in both cases.
+The disk has a slow state of about 0.6 GB/s, in which commits take 15-40 ms. It sets in after much has been written, at a different time on each VM, and hits both engines. It decides most of the bad rows.
 
-Delaying writers gradually would shorten single waits, but adds no bandwidth.
+| Sync p50/p99 in ms | VM 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| `curlew-unit` at 94,000/s: 0.3.0 | 8.7/212 (`log`) | | 6.7/62 | 7.8/357 | 5.4/36 | 13/1,225 |
+| 4 slots per live block | 86/4,295 | 201/8,724 (with the next changes) | | | | |
+| 3 slots | 5.0/2,282 (old mirror) | | | | | |
+| and even pacing, and filled gaps | | 3.1/9.8 | 3.9/11.1 | | 4.4/231, 7.6/227 | |
+| and relocation | | | | 4.2/50 | 145/7,650, 3.3/8.8 | 4.7/19 |
+| The same at 110,000/s | | | | | 3.6/9.7 | |
+| `curlew-unit-full`: `log`, in 1.29 times the data | 10/411 | | | | 612/9,261 | |
+| Ring, in 1.19 times | 5.3/46 | | | | | |
+| and even pacing, and filled gaps | | 4.3/12.3; 113/9,530 with two commits | | | | 13/2,852 |
+| and relocation, now off in this case | | | | 170/4,127 | 436/8,590, 1,292/9,127 | |
+
+So with a fast disk the ring has a sixth to a thirtieth of the log engine's p99. On VM 5 it was worse than 0.3.0's one run in three runs of four. Its footprint is larger, 4.1 times the data against 3.2,
+and on a full disk it writes an import twice (10-14 s of prefill against 6-10), so it probably reaches the slow state sooner.
+
+| Change | Its own effect |
+|---|---|
+| 3 slots per live block | Both runs with 4 fell into the slow state within seconds of the first destaging. With 3, a tenth of the writes is destaged. Without a prefill the log would settle at about 1.5 times this working set (computed), which was not run |
+| A round's depth is fixed at its start, and is highest at half of the free target. Rounds are half as long. A sweep is paced by its remaining pages, to end before destaging needs it | The old depth peaked only when a round could no longer end in time. On the full disk, writers waited 10-30 ms for slots in 5 of 15 steady seconds, and now in none; p99 46 to 12.3 ms |
+| Up to 16 overwritten blocks of a sequential run go home with their neighbors | Not isolated from the pacing. While the prefill passed the tail, the mean commit took 1.5-1.8 ms instead of 2.6-4.7 |
+| 12 slots for each swept region | Not isolated either. `curlew-unit-wide` had stalled for 2 s behind a sweep. It now holds 55,000/s with no wait for slots, at 6.0/831 ms |
+| Relocation: a lone overwritten block is appended again, up to twice | At 125,000/s on VM 4: 22,000 disk requests a second instead of 41,500, and commits of 1.05 ms instead of 2.0. Write amplification rises from 1.14 to 1.22 |
+| Relocation on a full disk | It lost or was lost in the slow state, with a write amplification of 1.26-1.32 instead of 1.23. So it needs a log that could still double |
+
+| Other requests on a disk, one run each | 0.3.0 | Ring |
+|---|---|---|
+| 512-byte writes at 30,000/s: sync p50/p99 in ms; unit CPU in µs | 3.8/62; 96 | 2.5/7.1; 95 |
+| Unit CPU at 94,000/s, four VMs, µs | 36-39 | 38-39 |
+| Sequential 1 MiB writes; reads, on 4 images, MiB/s | 975; 1,268 | 989; 1,581 |
+| Random 4 KiB reads a second | 141,000 | 227,000 |
+
+### tmpfs is still slower
+
+A fixed log of 32 MiB stopped the writers for each sweep, and swept 1,000 pages for 7,000 writes: 142,000/s against `in-place`'s 232,000, on a busy machine. It may now have 128 MiB or 0.19 times the data.
+
+| | 0.3.0 | Ring |
+|---|---|---|
+| `curlew-unit`, closed loop, thousand/s | 262, 270 | 272, 244 |
+| Unit CPU there, µs | 13.5, 13.2 | 15.5, 16.6 |
+| 1 MiB writes, MiB/s | 1,150, 1,068 | 1,076; 1,176 with non-temporal stores to the log |
+| `curlew-peak` at 300,000/s, `working_set_mib=1`: p99 in ms | 7.6, 5.3; `in-place` 7.0 | 403 with 2.6 cores stolen, 14.5 |
+| Unit CPU there, µs | 26.9, 25.8; `in-place` 27.0 | 33.3, 29.1 |
+
+Non-temporal stores made no difference to 4 KiB writes. A log of four times the data collapsed to 15,000/s while it grew, probably from the first touch of that memory.
+
+### The misses, and their bottlenecks
+
+- **125,000/s** is nearly held (124,000), but with a p99 of 1.8 s. Commits took 1 ms and no writer waited for slots, so the backlog is outside the store. The busiest image, at 15,700/s, is the suspect; it was not traced.
+- **The full disk** needs 53,000 requests and 1.2 GB/s, which is all that this disk has by the model of 9 µs a request and 2.2 GB/s.
+- **The wide case** had a longest sync of 1.4 s. Commits took up to 117 ms, some in seconds without sweep writes, which points to the slow state. Its log is 3.7 GiB, and its space 18 times the data.
+  A sweep writes two pages for each region even if the block is overwritten before the tail. Skipping those would need another rule 5c.
+- **tmpfs** copies each surviving block twice, for 2-3 µs a pair. Parity needs data that goes straight home from a short log in the processor's cache, beside a long log of entries only.
+- **Random first writes** are unchanged: each still has its own allocation and extent.
