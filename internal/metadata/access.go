@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -133,6 +134,9 @@ func (s *State) checkNoLayouts(id base.FileID, r base.FileRange) error {
 	return s.checkConflicts(id, func(Layout) (base.FileRange, base.IOMode) { return r, base.IOModeAny })
 }
 
+// CheckNoLayouts returns a *ConflictError if a file has any layout, even a revoked one.
+func (s *State) CheckNoLayouts(id base.FileID) error { return s.checkNoLayouts(id, base.WholeFile()) }
+
 // checkSettled returns a *ConflictError if a key whose fence is unconfirmed may still write some of r.
 func (s *State) checkSettled(id base.FileID, r base.FileRange) error {
 	return s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {
@@ -144,7 +148,7 @@ func (s *State) checkSettled(id base.FileID, r base.FileRange) error {
 }
 
 func (s *State) checkOwnership(a access) (isTake bool, err error) {
-	if err := s.checkClaim(a); err != nil || !a.file.IsImage {
+	if err := cmp.Or(a.file.checkNotSnapshot(), s.checkClaim(a)); err != nil || !a.file.IsImage {
 		return false, err
 	}
 	ownership := s.GetOwnership(a.file.ID)
@@ -162,7 +166,7 @@ func (s *State) checkAvailable(file File) error {
 	if file.IsTruncating {
 		return ErrTruncating
 	}
-	return s.checkUnitsReady(file)
+	return cmp.Or(file.checkNotRollingBack(), s.checkUnitsReady(file))
 }
 
 func (s *State) checkUnitsReady(file File) error {

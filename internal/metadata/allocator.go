@@ -113,7 +113,7 @@ func (s *State) fillHoles(destination *extentMap, file File, holes []base.FileRa
 		remainingCount -= len(extents)
 		for _, extent := range extents {
 			if destination == &s.committed {
-				destination.insertMerged(file.ID, extent)
+				s.commitExtent(file.ID, extent)
 			} else {
 				destination.insert(file.ID, extent) // Its bounds are the unit of commit.
 			}
@@ -134,7 +134,7 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, polic
 			return nil, newTooManyExtentsError(r)
 		}
 		preferred, length := s.getPlacement(file, r)
-		unit, err := s.selectUnit(file.ID, preferred, length, policy)
+		unit, err := s.selectUnit(file, preferred, length, policy)
 		if err != nil {
 			return nil, err
 		}
@@ -209,15 +209,19 @@ func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
 // Space divides the capacity of one or more units, in bytes.
 type Space struct {
 	Total, Allocated, Zeroed, Dirty uint64
+	// Layers is the part of Allocated that the pools of the layers take. It displaces as many free bytes on the disks.
+	Layers uint64
 }
 
-// Free returns the bytes that no file owns.
-func (s Space) Free() uint64 { return s.Zeroed + s.Dirty }
+// Free returns the bytes that neither a file nor a layer takes.
+func (s Space) Free() uint64 { return s.Zeroed + s.Dirty - s.Layers }
 
 // GetUnitSpace returns the space of one unit, without its archive areas.
 func (s *State) GetUnitSpace(id base.UnitID) Space {
 	unit, _ := s.units.Get(id)
 	unitSpace := Space{Total: unit.Size - unit.Archive.getSize(), Zeroed: s.free.Zeroed.GetTotal(id), Dirty: s.free.Dirty.GetTotal(id)}
+	layerBytes, _ := s.layerBytes.Get(id)
+	unitSpace.Layers = min(layerBytes, unitSpace.Free())
 	unitSpace.Allocated = unitSpace.Total - unitSpace.Free()
 	return unitSpace
 }
@@ -231,6 +235,7 @@ func (s *State) GetPoolSpace() (pool Space) {
 		if unit.acceptsAllocations() {
 			pool.Zeroed += unitSpace.Zeroed
 			pool.Dirty += unitSpace.Dirty
+			pool.Layers += unitSpace.Layers
 		}
 	}
 	pool.Total = pool.Allocated + pool.Free()

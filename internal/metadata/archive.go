@@ -40,7 +40,7 @@ type Archive struct {
 	Position base.ArchivePosition
 	// FirstIndex is the first position of this history. It exceeds those of its predecessors.
 	FirstIndex uint64
-	// RequiredIndex is that of the last command that changed a committed extent, a name, or a file's size or permissions.
+	// RequiredIndex is that of the last command that changed a committed extent, a name, a layer, or a file's size or permissions.
 	RequiredIndex uint64
 	// RemovedUnitNames tell a restore that it need not miss those units, although a configuration lists them.
 	RemovedUnitNames []string
@@ -88,6 +88,7 @@ type archivedAttributes struct {
 	id             base.FileID
 	size           uint64
 	mode, uid, gid uint32
+	layering       Layering
 }
 
 // requiredChange collects the files for which the present command raises Archive.RequiredIndex. A table
@@ -111,7 +112,7 @@ func (c *requiredChange) addFileAndRoot(id base.FileID) {
 }
 
 func (c *requiredChange) observeFile(file File, sign int64) {
-	if attributes := (archivedAttributes{file.ID, file.Size, file.Mode, file.UID, file.GID}); sign < 0 {
+	if attributes := (archivedAttributes{file.ID, file.Size, file.Mode, file.UID, file.GID, file.Layering}); sign < 0 {
 		c.replaced = attributes
 	} else if attributes != c.replaced {
 		c.addFileAndRoot(file.ID)

@@ -22,6 +22,7 @@ func (s *State) Check() []string {
 	c := checker{State: s}
 	c.checkNamespace()
 	c.checkStorage()
+	c.checkLayers()
 	c.checkClients()
 	c.checkLayouts()
 	c.checkTallies()
@@ -36,6 +37,9 @@ func (c *checker) report(format string, arguments ...any) {
 
 func (c *checker) checkNamespace() {
 	linkCounts := map[base.FileID]uint32{RootID: 2}
+	for row := range c.snapshotsByName.All() {
+		linkCounts[row.Value]++
+	}
 	for row := range c.entriesByName.All() {
 		file, found := c.files.Get(row.Value.File)
 		if name, _ := c.namesByCookie.Get(row.Group, row.Value.Cookie); !found || name != row.Key {

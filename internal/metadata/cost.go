@@ -45,6 +45,7 @@ type costEstimator interface {
 }
 
 var _ = []costEstimator{
+	CreateClones{}, FinishLayerCleanup{}, FinishRollback{}, FreeZeroExtents{}, PrepareClones{},
 	CloseFile{}, CommitLayout{}, Deallocate{}, DeallocateStep{}, FinishTruncation{}, GetLayout{}, LockRange{},
 	OpenFile{}, PrepareWrite{}, ReclaimFile{}, RemoveUnit{}, Rename{}, ResizeImage{}, SetAttributes{},
 }
@@ -142,8 +143,9 @@ func (s *State) countExtents(file File, blocks base.FileRange, allocates bool) (
 
 func (c CommitLayout) estimateCost(s *State) (Cost, error) {
 	var extentCount Cost
+	file, _ := s.files.Get(c.File)
 	for _, r := range c.Ranges {
-		for range s.committed.scan(c.File, r) {
+		for range s.scanCommitted(file, r) {
 			extentCount++
 			if extentCount > maxExtentsPerCommit {
 				return 0, fmt.Errorf("%w: the commit spans more than %d extents", ErrBadLayout, maxExtentsPerCommit)

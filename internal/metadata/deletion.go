@@ -21,7 +21,7 @@ func (s *State) deleteIfUnreferenced(id base.FileID) {
 		s.deletePendingWrite(write.Request.Session, write.Request.Slot)
 	}
 	s.pendingWrites.DeleteGroup(id) // Those of expired sessions have no slot.
-	if file.HomeUnit != 0 {
+	if file.HomeUnit != 0 || file.IsLayered() {
 		s.deletedFiles.Set(id, file)
 	}
 }
@@ -30,14 +30,17 @@ func (s *State) findFileOrDeleted(id base.FileID) (File, bool) {
 	if file, found := s.files.Get(id); found {
 		return file, true
 	}
-	return s.deletedFiles.Get(id)
+	if file, found := s.deletedFiles.Get(id); found {
+		return file, true
+	}
+	return s.hiddenFiles.Get(id)
 }
 
 // ListDeletedFiles returns the files that await ReclaimFile.
 func (s *State) ListDeletedFiles() []base.FileID { return s.deletedFiles.Keys() }
 
 // ReclaimFile frees a bounded number of the extents of a deleted file, and
-// reports whether none remain. Every layout of the file conflicts.
+// reports whether none remain. A file that has layers becomes hidden instead. Every layout of the file conflicts.
 type ReclaimFile struct {
 	File base.FileID
 }
@@ -53,7 +56,12 @@ func (c ReclaimFile) apply(s *State) (isDone bool, err error) {
 	if err := s.checkNoLayouts(c.File, base.WholeFile()); err != nil {
 		return false, err
 	}
-	s.freeExtents(c.File, s.findFreeStep(c.File, allBlocks))
+	if s.releaseLayer(&file) {
+		return true, nil
+	}
+	step := s.findFreeStep(c.File, allBlocks)
+	s.freeExtents(c.File, step)
+	s.births.set(c.File, step, 0)
 	if s.committed.rows.HasGroup(c.File) {
 		return false, nil
 	}

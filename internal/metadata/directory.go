@@ -57,13 +57,15 @@ func (s *State) GetDirectory(id base.FileID) (File, error) {
 	}
 }
 
-// findEntry returns the file that a valid name has in an existing directory, if any.
+// findEntry returns the file that a valid name has in an existing directory, if any. That may be a snapshot, which has no entry.
 func (s *State) findEntry(directory base.FileID, name string) (file File, found bool, err error) {
 	if _, err := s.GetDirectory(directory); err != nil {
 		return file, false, err
 	}
 	entry, _ := s.entriesByName.Get(directory, name)
-	file, found = s.files.Get(entry.File)
+	if file, found = s.files.Get(entry.File); !found {
+		file, found = s.findSnapshotEntry(directory, name)
+	}
 	return file, found, CheckName(name)
 }
 

@@ -53,7 +53,13 @@ var (
 	ErrSpacePending    = errors.New("space has not returned to the pool yet")
 	ErrRelocating      = errors.New("file's extents are being relocated")
 	ErrTruncating      = errors.New("file's truncation has not finished")
+	ErrRollingBack     = errors.New("image's rollback has not finished")
 	ErrStaleTail       = errors.New("bytes beyond the file's size have not been zeroed yet")
+
+	// ErrLayered refuses an operation on a file or unit that has layers, and a snapshot of one that cannot have them (PERM).
+	ErrLayered = errors.New("not possible with snapshots")
+	// ErrLayersChanged rejects a step that was decided on outdated layers.
+	ErrLayersChanged = errors.New("layers have changed")
 
 	// ErrShrinkRefused rejects a ResizeImage that would discard data without AllowShrink.
 	ErrShrinkRefused = errors.New("shrinking was not allowed")
@@ -73,5 +79,5 @@ var (
 // for the server's background work. A *ConflictError needs a recall instead.
 func IsTemporary(err error) bool {
 	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrSpacePending) ||
-		errors.Is(err, ErrRelocating) || errors.Is(err, ErrTruncating) || errors.Is(err, ErrStaleTail)
+		errors.Is(err, ErrRelocating) || errors.Is(err, ErrTruncating) || errors.Is(err, ErrStaleTail) || errors.Is(err, ErrRollingBack)
 }

@@ -34,6 +34,22 @@ func (m *extentMap) find(id base.FileID, offset base.FileOffset) (base.Extent, b
 	return extent, found && offset < extent.Range.End
 }
 
+// findExtentOrGap returns the extent that contains offset, or the whole gap around it as NoneData.
+func (m *extentMap) findExtentOrGap(id base.FileID, offset base.FileOffset) base.Extent {
+	gap := base.Extent{Range: allBlocks, State: base.NoneData}
+	if row, found := m.rows.Floor(id, offset); found {
+		previous := row.Value.toExtent(row.Key)
+		if offset < previous.Range.End {
+			return previous
+		}
+		gap.Range.Start = previous.Range.End
+	}
+	if next, found := m.rows.Ceiling(id, offset); found {
+		gap.Range.End = next.Key
+	}
+	return gap
+}
+
 // scan iterates over the extents that overlap r, without clipping them.
 func (m *extentMap) scan(id base.FileID, r base.FileRange) iter.Seq[base.Extent] {
 	return func(yield func(base.Extent) bool) {

@@ -10,6 +10,7 @@ import (
 // scanFile iterates over the extents and holes that overlap r; extents are not
 // clipped. This is the rule that hides uncommitted blocks: a provisional extent
 // is InvalidData to its writer, and a hole to everyone else (safety rule 11).
+// The addresses of a layered file include its handles.
 func (s *State) scanFile(file File, r base.FileRange, isWriter bool) iter.Seq[base.Extent] {
 	return func(yield func(base.Extent) bool) {
 		yieldOnHome := func(extent base.Extent) bool {
@@ -18,21 +19,24 @@ func (s *State) scanFile(file File, r base.FileRange, isWriter bool) iter.Seq[ba
 			}
 			return yield(extent)
 		}
-		for extent := range s.committed.tile(file.ID, r) {
+		yieldTile := func(extent base.Extent) bool {
 			if extent.State != base.NoneData || !isWriter {
-				if !yieldOnHome(extent) {
-					return
-				}
-				continue
+				return yieldOnHome(extent)
 			}
 			for uncommitted := range s.provisional.tile(file.ID, extent.Range) {
 				if uncommitted.State != base.NoneData {
 					uncommitted.State = base.InvalidData
 				}
 				if !yieldOnHome(uncommitted) {
-					return
+					return false
 				}
 			}
+			return true
+		}
+		if file.IsLayered() {
+			s.tileView(s.getFileView(file), r, yieldTile)
+		} else {
+			s.committed.tile(file.ID, r)(yieldTile)
 		}
 	}
 }
@@ -69,7 +73,10 @@ func (s *State) Seek(file File, start base.FileOffset, findData bool) (offset ba
 }
 
 // HasCommittedExtents reports whether a file has storage that every layout lists.
-func (s *State) HasCommittedExtents(id base.FileID) bool { return s.committed.rows.HasGroup(id) }
+func (s *State) HasCommittedExtents(id base.FileID) bool {
+	file, _ := s.files.Get(id)
+	return s.committed.rows.HasGroup(id) || len(s.GetLayer(file.Layering.Layer).Handles) > 0
+}
 
 // GetAllocatedBytes returns the storage that a file owns.
 func (s *State) GetAllocatedBytes(id base.FileID) (total uint64) {
@@ -79,17 +86,28 @@ func (s *State) GetAllocatedBytes(id base.FileID) (total uint64) {
 	return total
 }
 
-// ListFileUnits returns the home unit of file and every unit on which it owns storage.
+// ListFileUnits returns the home unit of file and listStorageUnits.
 func (s *State) ListFileUnits(file File) []base.UnitID {
-	units := s.usage.Keys(file.ID)
+	units := s.listStorageUnits(file)
 	if file.HomeUnit != 0 && !slices.Contains(units, file.HomeUnit) {
 		units = append(units, file.HomeUnit)
 	}
 	return units
 }
 
+// listStorageUnits returns every unit on which file owns storage, or on which its layer has a handle.
+func (s *State) listStorageUnits(file File) []base.UnitID {
+	units := s.usage.Keys(file.ID)
+	if file.IsLayered() {
+		units = append(units, s.GetLayer(file.Layering.Layer).ListUnits()...)
+		slices.Sort(units)
+	}
+	return slices.Compact(units)
+}
+
 func (s *State) isCommitted(id base.FileID, r base.FileRange) bool {
-	for extent := range s.committed.tile(id, r) {
+	file, _ := s.findFileOrDeleted(id)
+	for extent := range s.scanFile(file, r, false) {
 		if extent.State == base.NoneData {
 			return false
 		}
@@ -101,11 +119,11 @@ func (s *State) isCommitted(id base.FileID, r base.FileRange) bool {
 func (s *State) commitExtents(id base.FileID, r base.FileRange) {
 	for _, extent := range slices.Collect(s.provisional.scan(id, r)) {
 		s.provisional.rows.Delete(id, extent.Range.Start)
-		s.committed.insertMerged(id, extent)
+		s.commitExtent(id, extent)
 	}
 }
 
-// freeExtents turns blocks into a hole.
+// freeExtents turns blocks into a hole. It leaves their births, for a relocation.
 func (s *State) freeExtents(id base.FileID, blocks base.FileRange) {
 	s.releaseStorage(id, s.provisional.remove(id, blocks))
 	s.releaseStorage(id, s.committed.remove(id, blocks))

@@ -62,8 +62,9 @@ type File struct {
 	Generation uint64 `since:"4"`
 	Naming     Naming `since:"5"`
 	// HasHashedSerial selects the serial number of the file as a disk. Files of earlier versions keep the one that their guests know.
-	HasHashedSerial bool    `since:"7"`
-	Content         Content `since:"7"`
+	HasHashedSerial bool     `since:"7"`
+	Content         Content  `since:"7"`
+	Layering        Layering `since:"7"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.
@@ -166,11 +167,14 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	if err := cmp.Or(s.checkImageGrowth(file, c), s.checkAttributeChange(file, c.Attributes)); err != nil {
+	if err := cmp.Or(file.checkNotSnapshot(), s.checkImageGrowth(file, c), s.checkAttributeChange(file, c.Attributes)); err != nil {
 		return file, err
 	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {
 		if *size < file.Size {
+			if err := checkUnlayered(file, "shrunk"); err != nil {
+				return file, err
+			}
 			if err := s.truncate(c.Requester, c.File, *size); err != nil {
 				return file, err
 			}

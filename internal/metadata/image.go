@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -72,6 +73,8 @@ func (s *State) checkImagePath(directory base.FileID, name string) error {
 	}
 }
 
+const imageMode = 0o660
+
 // CreateImage creates a thin image, or an ordinary sparse file if Shared.
 type CreateImage struct {
 	Directory base.FileID
@@ -94,7 +97,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 	if c.Shared && c.Pinned {
 		return File{}, fmt.Errorf("%w: a shared image cannot be pinned", ErrInvalid)
 	}
-	attributes := Attributes{Size: &c.Size, Mode: new(uint32(0o660))}
+	attributes := Attributes{Size: &c.Size, Mode: new(uint32(imageMode))}
 	created, err := Create{Directory: c.Directory, Name: c.Name, Type: TypeRegular, Attributes: attributes}.apply(s)
 	if err != nil {
 		return File{}, err
@@ -127,10 +130,13 @@ type ResizeImage struct {
 
 func (c ResizeImage) apply(s *State) (File, error) {
 	file, err := s.getRegularFile(c.File)
-	if err != nil {
+	if err = cmp.Or(err, file.checkNotSnapshot()); err != nil {
 		return file, err
 	}
 	if c.Size < file.Size {
+		if err := checkUnlayered(file, "shrunk"); err != nil {
+			return file, err
+		}
 		if c.Size%base.BlockSize != 0 {
 			return file, fmt.Errorf("%w: reduced size %d is not a multiple of %d", ErrInvalid, c.Size, base.BlockSize)
 		}
@@ -284,5 +290,5 @@ func (s *State) getImage(id base.FileID) (File, error) {
 	if err == nil && !file.IsImage {
 		return file, fmt.Errorf("%w: file %d is shared, not an image with a single writer", ErrWrongType, id)
 	}
-	return file, err
+	return file, cmp.Or(err, file.checkNotSnapshot())
 }

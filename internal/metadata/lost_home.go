@@ -10,8 +10,7 @@ import (
 // HasLostHome reports whether file waits for a home unit that holds none of its data.
 func (s *State) HasLostHome(file File) bool {
 	home, found := s.units.Get(file.HomeUnit)
-	_, hasStorage := s.usage.Get(file.ID, file.HomeUnit)
-	return found && !hasStorage && !s.IsUnitReady(home)
+	return found && !slices.Contains(s.listStorageUnits(file), file.HomeUnit) && !s.IsUnitReady(home)
 }
 
 // LeaveLostHome gives a file another home if HasLostHome. Every live layout
@@ -38,7 +37,7 @@ func (c LeaveLostHome) apply(s *State) (None, error) {
 			return None{}, fmt.Errorf("%w: the home unit has not fenced host %q; start that unit, or stop it permanently and run 'fencefs unit remove'", ErrUnitUnavailable, fence.Host)
 		}
 	}
-	candidates := s.usage.Keys(c.File)
+	candidates := s.listStorageUnits(file)
 	if unit, err := s.selectHomeUnit(); err == nil && unit.ID != file.HomeUnit {
 		candidates = append(candidates, unit.ID)
 	}

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -118,7 +119,7 @@ func (s *State) MapRead(id base.FileID, r base.FileRange) (File, []base.Extent, 
 	if err != nil {
 		return file, nil, err
 	}
-	if err := s.checkUnitsReady(file); err != nil {
+	if err := cmp.Or(file.checkNotRollingBack(), s.checkUnitsReady(file)); err != nil {
 		return file, nil, err
 	}
 	if err := s.checkSettled(id, r); err != nil {
@@ -128,7 +129,7 @@ func (s *State) MapRead(id base.FileID, r base.FileRange) (File, []base.Extent, 
 }
 
 // Deallocate frees the whole blocks of Range (RFC 7862 §15.4). The caller
-// zeroes the partial blocks at its ends.
+// zeroes the partial blocks at its ends, and the ListLayeredRanges, which stay allocated.
 type Deallocate struct {
 	Requester
 	File  base.FileID
@@ -141,7 +142,7 @@ func (c Deallocate) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	s.recordWriter(&a, a.blocks)
-	s.discardExtents(c.File, GetWholeBlocks(c.Range))
+	s.discardPlainExtents(c.File, GetWholeBlocks(c.Range))
 	s.storeModified(&a.file)
 	return None{}, nil
 }

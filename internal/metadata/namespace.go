@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -71,6 +72,8 @@ func (c Link) apply(s *State) (ChangeInfo, error) {
 		return ChangeInfo{}, err
 	case file.Type == TypeDirectory:
 		return ChangeInfo{}, ErrIsDirectory
+	case file.IsSnapshot():
+		return ChangeInfo{}, file.checkNotSnapshot()
 	case file.LinkCount == 0:
 		return ChangeInfo{}, fmt.Errorf("%w: file %d has been unlinked", ErrNotFound, c.File)
 	case file.LinkCount >= MaxLinkCount:
@@ -96,7 +99,7 @@ type Remove struct {
 
 func (c Remove) apply(s *State) (ChangeInfo, error) {
 	file, err := s.Lookup(c.Directory, c.Name)
-	if err != nil {
+	if err = cmp.Or(err, file.checkNotSnapshot(), s.checkNoSnapshots(file)); err != nil {
 		return ChangeInfo{}, err
 	}
 	if s.entriesByName.HasGroup(file.ID) {
@@ -161,7 +164,7 @@ func (c Rename) moveEntry(s *State) error {
 		return err
 	}
 	file, err := s.Lookup(c.SourceDirectory, c.SourceName)
-	if err != nil || file.ID == target.ID {
+	if err = cmp.Or(err, file.checkNotSnapshot()); err != nil || file.ID == target.ID {
 		return err
 	}
 	if file.Type == TypeDirectory && c.SourceDirectory != c.TargetDirectory && s.isAncestor(file.ID, c.TargetDirectory) {
@@ -192,6 +195,9 @@ func (c Rename) moveEntry(s *State) error {
 			return err
 		}
 		file.Image.Name = c.TargetName
+		if err := s.renameSnapshots(file, c.Force); err != nil {
+			return err
+		}
 	}
 	s.storeChanged(&file)
 	s.removeEntry(c.SourceDirectory, c.SourceName, file)

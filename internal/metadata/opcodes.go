@@ -127,7 +127,22 @@ var commandTypes = [...]commandType{
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2),
 	176: describe[CreateImageForHost]().since(base.ClusterVersion2).with(TraitWakesNobody),
 
+	180: describe[PrepareSnapshots]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	181: describe[CommitSnapshots]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	182: describe[DeleteSnapshot]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	183: describe[RenameSnapshot]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	184: describe[PrepareClones]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	185: describe[CreateClones]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	186: describe[BeginRollback]().since(base.ClusterVersion7),
+	187: describe[FinishRollback]().since(base.ClusterVersion7),
+	188: describe[AbandonLayers]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	189: describe[RecordLayerBytes]().since(base.ClusterVersion7),
+
 	190: describe[SetUnitCredentials]().since(base.ClusterVersion2),
+	191: describe[BeginLayerRemoval]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	192: describe[ForgetLayer]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	193: describe[FreeZeroExtents]().since(base.ClusterVersion7),
+	194: describe[FinishLayerCleanup]().since(base.ClusterVersion7),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 

@@ -99,6 +99,9 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 	if err := result.File.CheckRegular(); err != nil {
 		return result, err
 	}
+	if result.File.IsSnapshot() && c.Access&ShareWrite != 0 {
+		return result, result.File.checkNotSnapshot()
+	}
 	open, err := c.reserveShare(s, result.File.ID)
 	if err != nil {
 		return result, err

@@ -74,7 +74,7 @@ func (s *State) resolveOrphans(a access, window base.FileRange) (abandoned []bas
 	}
 	if isResuming {
 		for _, orphan := range s.removeOrphans(a.file.ID, resumed) {
-			s.committed.insertMerged(a.file.ID, orphan)
+			s.commitExtent(a.file.ID, orphan)
 		}
 	}
 	return s.removeOrphans(a.file.ID, window)

@@ -26,7 +26,7 @@ const (
 )
 
 func (f File) getPlacementWeight() int64 {
-	if !f.IsImage || f.HomeUnit == 0 {
+	if !f.IsImage || f.HomeUnit == 0 || f.IsSnapshot() {
 		return 0
 	}
 	return int64(min(f.Size, MaxUnitSize) / placementWeightSize)
@@ -67,8 +67,12 @@ func (s *State) selectHomeUnit() (Unit, error) {
 	return slices.MaxFunc(candidates, func(a, b Unit) int { return cmp.Compare(getScore(a), getScore(b)) }), nil
 }
 
-// setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file.
+// setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file. A snapshot allocates nothing, so it is not counted.
 func (s *State) setHomeUnit(file *File, id base.UnitID) {
+	if file.IsSnapshot() {
+		file.HomeUnit = id
+		return
+	}
 	if previous, found := s.units.Get(file.HomeUnit); found {
 		previous.HomeFileCount--
 		s.units.Set(previous.ID, previous)
@@ -97,10 +101,13 @@ func (s *State) getPlacement(file File, r base.FileRange) (base.UnitID, uint64) 
 // selectUnit returns a ready unit with zeroed space for length bytes. That is preferred if it has headroom. Otherwise
 // it is a unit with headroom, or else with a whole run, or else with any space. Of those it prefers one that the file
 // already depends on, and then the emptiest.
-func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64, policy spillPolicy) (base.UnitID, error) {
+func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, policy spillPolicy) (base.UnitID, error) {
+	canHold := func(unit Unit) bool {
+		return unit.acceptsAllocations() && (!file.IsLayered() || unit.checkSupportsLayers() == nil)
+	}
 	hasFreeSpace := func(candidate base.UnitID) bool {
 		unit, _ := s.units.Get(candidate)
-		return unit.acceptsAllocations() && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0
+		return canHold(unit) && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0
 	}
 	hasHeadroom := func(candidate base.UnitID) bool {
 		space := s.GetUnitSpace(candidate)
@@ -115,7 +122,7 @@ func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64,
 	}
 	selected := preferred
 	if !criteria[0](selected) {
-		candidates, index := s.listSpillUnits(id, preferred), -1
+		candidates, index := s.listSpillUnits(file.ID, preferred), -1
 		for _, isSuitable := range criteria {
 			if index < 0 {
 				index = slices.IndexFunc(candidates, isSuitable)
@@ -124,7 +131,7 @@ func (s *State) selectUnit(id base.FileID, preferred base.UnitID, length uint64,
 		switch {
 		case index >= 0:
 			selected = candidates[index]
-		case s.getAllocatableBytes() > 0:
+		case slices.ContainsFunc(s.units.Values(), func(unit Unit) bool { return canHold(unit) && s.GetUnitSpace(unit.ID).Free() > 0 }):
 			return 0, fmt.Errorf("%w: every unit in service is full", ErrUnitUnavailable)
 		default:
 			return 0, s.getShortageError()

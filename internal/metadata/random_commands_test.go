@@ -78,7 +78,7 @@ func (g *commandGenerator) drawEntry() []byte {
 	if sessions := g.sessions.Values(client.ID); len(sessions) > 0 && g.isDrawn(2) {
 		header.Request = RequestID{Session: sessions[0].ID, Sequence: uint32(g.entryCount)}
 	}
-	commands := slices.Concat(g.listClusterCommands(file), g.listClientCommands(client), g.listFileCommands(client, file), g.listImageCommands(client, file))
+	commands := slices.Concat(g.listClusterCommands(file), g.listClientCommands(client), g.listFileCommands(client, file), g.listImageCommands(client, file), g.listLayerCommands(file))
 	totalWeight := 0
 	for _, command := range commands {
 		totalWeight += command.weight

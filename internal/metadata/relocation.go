@@ -19,7 +19,7 @@ func (c DrainUnit) apply(s *State) (Unit, error) {
 	unit, err := s.updateUnit(c.Unit, func(unit *Unit) error {
 		unit.Draining, unit.Conversion = c.Draining, ConversionNone
 		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
-		return nil
+		return s.checkUnitUnlayered(*unit)
 	})
 	free := s.getAllocatableBytes()
 	for _, other := range s.units.All() {
@@ -46,11 +46,12 @@ func (s *State) getBytesToDrain(unit base.UnitID) uint64 {
 	return byteCount
 }
 
-// ListUnitFiles returns the files that have their home or any storage on unit.
+// ListUnitFiles returns the files that have their home, any storage or their layer on unit.
 // It scans all files. A deleted file is listed only while it has a relocation.
 func (s *State) ListUnitFiles(unit base.UnitID) (ids []base.FileID) {
 	for id, file := range s.files.All() {
-		if _, hasStorage := s.usage.Get(id, unit); hasStorage || file.HomeUnit == unit {
+		_, hasStorage := s.usage.Get(id, unit)
+		if hasStorage || file.HomeUnit == unit || file.IsLayered() && slices.Contains(s.listStorageUnits(file), unit) {
 			ids = append(ids, id)
 		}
 	}
@@ -98,7 +99,7 @@ type BeginRelocation struct {
 
 func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	file, err := s.getRegularFile(c.File)
-	if err != nil {
+	if err = cmp.Or(err, checkUnlayered(file, "relocated")); err != nil {
 		return Relocation{}, err
 	}
 	s.leaveQuarantinedHome(&file, c.Destination)

@@ -34,6 +34,9 @@ type ArchiveRestoreInput struct {
 // an extent or a relocation that the state has not committed. Only ForeignRanges and the missing units leave holes.
 func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
+	if err := s.checkLayersRestorable(input); err != nil {
+		return RestoreReport{}, err
+	}
 	s.SetHistory(input.History)
 	s.endClientState()
 	for _, relocation := range s.relocations.Values() {

@@ -53,6 +53,7 @@ type counters struct {
 	Write           uint64      `since:"5"`
 	Free            FreeNumber  `since:"5"`
 	Archive         Archive     `since:"7"`
+	Layer           LayerID     `since:"7"`
 }
 
 // State is the whole metadata of a cluster.
@@ -100,6 +101,17 @@ type State struct {
 
 	pendingWrites       table.Grouped[base.FileID, uint64, PendingWrite] // By WriteID.
 	pendingWritesBySlot table.Grouped[uint64, uint32, WriteID]           // By session number and slot index.
+
+	layers          table.Map[LayerID, Layer]
+	layersByFile    table.Grouped[base.FileID, LayerID, None]
+	layersByParent  table.Grouped[LayerID, LayerID, None]
+	layersByHandle  table.Grouped[base.UnitID, base.LayerHandle, LayerID]
+	preparedLayers  table.Map[LayerID, None]
+	births          birthMap
+	snapshotsByName table.Grouped[base.FileID, string, base.FileID] // By image.
+	hiddenFiles     table.Map[base.FileID, File]                    // Deleted, but their layers remain.
+	layerCleanups   table.Map[base.FileID, CleanupNumber]
+	layerBytes      table.Map[base.UnitID, uint64] // See RecordLayerBytes.
 
 	tallies tallies
 
@@ -153,6 +165,16 @@ func (s *State) listTables() []table.Table {
 		table.OfGrouped(&s.pendingFrees),
 		table.OfMap(&s.guestDisks),
 		table.OfGrouped(&s.zeroings),
+		table.OfMap(&s.layers),
+		table.OfGrouped(&s.layersByFile),
+		table.OfGrouped(&s.layersByParent),
+		table.OfGrouped(&s.layersByHandle),
+		table.OfMap(&s.preparedLayers),
+		table.OfGrouped(&s.births.rows),
+		table.OfGrouped(&s.snapshotsByName),
+		table.OfMap(&s.hiddenFiles),
+		table.OfMap(&s.layerCleanups),
+		table.OfMap(&s.layerBytes),
 	})
 }
 

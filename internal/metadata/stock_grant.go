@@ -24,6 +24,8 @@ func (s *State) checkStockGrant(c GetLayout) error {
 	switch host, _ := s.hosts.Get(client.Host); {
 	case err != nil:
 		return err
+	case file.IsLayered():
+		return fmt.Errorf("%w: file %d has snapshots or is a clone", ErrLayoutUnavailable, c.File)
 	case client.Key == 0:
 		return fmt.Errorf("%w: this incarnation has been fenced", ErrLayoutUnavailable)
 	case host.InitiatorName == "":

@@ -42,7 +42,7 @@ func (s *State) abandonTail(file File, ranges RangeSet) {
 		return
 	}
 	for _, r := range ranges.Intersect(rangeFrom(base.FileOffset(file.Size))) {
-		for range s.committed.scan(file.ID, r) {
+		for range s.scanCommitted(file, r) {
 			file.Tail.StaleCount++
 			s.files.Set(file.ID, file)
 			return
@@ -129,7 +129,7 @@ func (s *State) FindAbandonedTail(id base.FileID, end base.FileOffset) (result A
 		}
 	}
 	for _, r := range abandoned {
-		for extent := range s.committed.scan(id, r) {
+		for extent := range s.scanCommitted(file, r) {
 			result.Extents = append(result.Extents, extent.Clip(r))
 			if err := s.checkSettled(id, extent.Range.Intersect(r)); err != nil {
 				return result, err

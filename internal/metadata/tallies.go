@@ -95,6 +95,10 @@ func (s *State) observeTables() {
 		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
 		s.requiredChange.observeFile(file, sign)
 	})
+	s.layers.Observe(func(_ LayerID, layer Layer, _ int64) { s.requiredChange.addFile(layer.File) })
+	s.snapshotsByName.Observe(func(_ base.FileID, _ string, snapshot base.FileID, _ int64) {
+		s.requiredChange.addFileAndRoot(snapshot)
+	})
 	countExtent := func(file base.FileID, start base.FileOffset, row extentRow, sign int64) {
 		s.tallies.fragments.Add(file, sign*row.countFragments())
 		s.tallies.unalignedExtents.Add(file, sign*row.countUnaligned(start))

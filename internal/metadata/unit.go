@@ -142,7 +142,7 @@ func (s *State) updateUnit(id base.UnitID, update func(*Unit) error) (Unit, erro
 }
 
 // BeginTerm is the first command of every leader. No unit is ready until the
-// leader has activated it, and its predecessor's relocations are abandoned.
+// leader has activated it, and its predecessor's relocations and prepared layers are abandoned.
 type BeginTerm struct {
 	Term   base.Term
 	Leader string
@@ -158,6 +158,7 @@ func (c BeginTerm) apply(s *State) (None, error) {
 		}
 		s.endRelocation(relocation, false)
 	}
+	s.abandonLayers(s.preparedLayers.Keys())
 	s.last.Term = c.Term
 	s.logEvent(Event{Kind: EventFailover, Subject: c.Leader, Cause: fmt.Sprintf("elected in term %d", c.Term)})
 	return None{}, nil
@@ -315,6 +316,7 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	for _, id := range s.deletedFiles.Keys() {
 		s.dropUnitExtents(id, c.Unit)
 	}
+	s.dropUnitLayers(c.Unit)
 	s.free.RemoveUnit(c.Unit)
 	s.pendingFrees.DeleteGroup(c.Unit)
 	s.units.Delete(c.Unit)
@@ -351,6 +353,7 @@ func (s *State) dropUnitExtents(id base.FileID, unit base.UnitID) {
 		for _, extent := range slices.Collect(extents.scan(id, allBlocks)) {
 			if extent.Unit == unit {
 				s.freeExtents(id, extent.Range)
+				s.births.set(id, extent.Range, 0)
 			}
 		}
 	}

@@ -1,0 +1,128 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// CloneSpec names a new clone in the root directory.
+type CloneSpec struct {
+	Name string
+	// Verifier, if set, lets HasClones recognize a repeated request.
+	Verifier *Verifier
+}
+
+// HasClones reports whether an earlier request has created all of specs.
+func (s *State) HasClones(specs []CloneSpec) bool {
+	return !slices.ContainsFunc(specs, func(spec CloneSpec) bool {
+		file, _ := s.Lookup(RootID, spec.Name)
+		return spec.Verifier == nil || !file.wasCreatedWith(*spec.Verifier)
+	})
+}
+
+// ListClones returns the direct clones of a snapshot, or those of all layers of an image, oldest first.
+func (s *State) ListClones(id base.FileID) (clones []File) {
+	parents := s.layersByFile.Keys(id)
+	if file, _ := s.files.Get(id); file.IsSnapshot() {
+		parents = []LayerID{file.Layering.Layer}
+	}
+	for _, parent := range parents {
+		for child := range s.layersByParent.Scan(parent) {
+			if clone, _ := s.files.Get(s.GetLayer(child).File); clone.Layering.Parent == parent {
+				clones = append(clones, clone)
+			}
+		}
+	}
+	slices.SortFunc(clones, func(a, b File) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(clones, func(a, b File) bool { return a.ID == b.ID })
+}
+
+// FindCloneParent returns the snapshot from which clone was made, unless that has been deleted.
+func (s *State) FindCloneParent(clone File) (Snapshot, bool) {
+	snapshot, err := s.GetSnapshot(s.GetLayer(clone.Layering.Parent).Snapshot)
+	return snapshot, err == nil
+}
+
+// PrepareClones adds a head under Snapshot for each of Specs. The caller puts
+// them on the units, and applies CreateClones or AbandonLayers.
+type PrepareClones struct {
+	Snapshot base.FileID
+	Specs    []CloneSpec
+}
+
+// PreparedClone is one clone between PrepareClones and CreateClones. Its head has its file id.
+type PreparedClone struct {
+	CloneSpec
+	Head LayerID
+}
+
+func (c PrepareClones) estimateCost(*State) (Cost, error) { return Cost(len(c.Specs)), nil }
+
+func (c PrepareClones) apply(s *State) (prepared []PreparedClone, err error) {
+	if len(c.Specs) == 0 || len(c.Specs) > MaxClonesPerCommand {
+		return nil, fmt.Errorf("%w: a request makes 1 to %d clones, not %d", ErrInvalid, MaxClonesPerCommand, len(c.Specs))
+	}
+	snapshot, err := s.GetSnapshot(c.Snapshot)
+	if err = cmp.Or(err, s.checkUnitsReady(snapshot.File)); err != nil {
+		return nil, err
+	}
+	if len(s.getLayerView(snapshot.Layering.Layer).levels) > MaxCloneDepth {
+		return nil, fmt.Errorf("%w: %q already inherits from %d levels of images", ErrLimit, snapshot.Image.Name, MaxCloneDepth)
+	}
+	for _, spec := range c.Specs {
+		_, found, err := s.findEntry(RootID, spec.Name)
+		if found {
+			err = fmt.Errorf("%q %w", spec.Name, ErrExists)
+		}
+		if err = cmp.Or(err, s.checkImagePath(RootID, spec.Name)); err != nil {
+			return nil, err
+		}
+		s.last.File++
+		head, err := s.addLayer(s.last.File, snapshot.Layering.Layer, nil)
+		if err != nil {
+			return nil, err
+		}
+		prepared = append(prepared, PreparedClone{spec, head.ID})
+	}
+	return prepared, nil
+}
+
+// CreateClones creates all of Clones as images, or none. Their layers are durable on the units.
+type CreateClones struct {
+	Snapshot base.FileID
+	Clones   []PreparedClone
+}
+
+func (c CreateClones) estimateCost(*State) (Cost, error) { return Cost(len(c.Clones)), nil }
+
+func (c CreateClones) apply(s *State) (None, error) {
+	snapshot, err := s.GetSnapshot(c.Snapshot)
+	if err != nil {
+		return None{}, err
+	}
+	for _, prepared := range c.Clones {
+		head, err := s.getPreparedLayer(prepared.Head)
+		if err != nil {
+			return None{}, err
+		}
+		if head.Parent != snapshot.Layering.Layer || head.File == snapshot.ImageID {
+			return None{}, fmt.Errorf("%w: layer %d is not that of a clone of %q", ErrLayersChanged, head.ID, snapshot.Image.Name)
+		}
+		clone := File{
+			ID: head.File, Type: TypeRegular, Mode: imageMode, LinkCount: 1, Size: snapshot.Size,
+			AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now, CreateVerifier: prepared.Verifier, Placement: snapshot.Placement,
+			IsImage: true, Image: Image{Name: prepared.Name}, HasHashedSerial: true, Layering: Layering{Layer: head.ID, Parent: head.Parent},
+		}
+		if _, err := s.addEntry(RootID, prepared.Name, clone); err != nil {
+			return None{}, err
+		}
+		// The clone depends on the snapshot's units anyway, so its own extents start there too.
+		s.setHomeUnit(&clone, append(head.ListUnits(), snapshot.HomeUnit)[0])
+		s.storeChanged(&clone)
+		s.setLayerStatus(head.ID, LayerLive, 0)
+	}
+	return None{}, nil
+}

@@ -1,0 +1,101 @@
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// A rollback takes effect with BeginRollback, and the image is blocked until FinishRollback. In between the leader
+// puts the new head on the units, and zeroes through it the extents that only later snapshots see. The image keeps its size.
+
+// CauseRollback revokes the attachments of an image that is rolled back.
+const CauseRollback RevocationCause = "image rolled back"
+
+func (f File) checkNotRollingBack() error {
+	if f.Layering.RollbackTarget != 0 {
+		return ErrRollingBack
+	}
+	return nil
+}
+
+// BeginRollback replaces the head of a snapshot's image by a new one under that snapshot. Every layout of the image conflicts.
+type BeginRollback struct {
+	Snapshot base.FileID
+	// Force rolls the image back although it is in use.
+	Force bool
+}
+
+// CheckRollback returns the error that command would fail with, except for a conflict.
+func (s *State) CheckRollback(command BeginRollback) error {
+	snapshot, err := s.GetSnapshot(command.Snapshot)
+	if err != nil {
+		return err
+	}
+	image, _ := s.files.Get(snapshot.ImageID)
+	if err := s.CheckNotInUse(image); err != nil && !command.Force {
+		return err
+	}
+	return s.checkAvailable(image)
+}
+
+func (c BeginRollback) apply(s *State) (None, error) {
+	snapshot, _ := s.GetSnapshot(c.Snapshot)
+	image, _ := s.files.Get(snapshot.ImageID)
+	if err := cmp.Or(s.CheckRollback(c), s.CheckNoLayouts(image.ID)); err != nil {
+		return None{}, err
+	}
+	// The old head has a handle wherever an extent is not plain.
+	head, err := s.addLayer(image.ID, snapshot.Layering.Layer, s.GetLayer(image.Layering.Layer).ListUnits())
+	if err != nil {
+		return None{}, err
+	}
+	s.revokeAllAttachments(image.ID, CauseRollback)
+	s.breakClaims(image.ID, allBlocks, "")
+	s.freeOrphans(image.ID, allBlocks)
+	s.setLayerStatus(image.Layering.Layer, LayerHidden, 0)
+	s.setLayerStatus(head.ID, LayerLive, 0)
+	image, _ = s.files.Get(image.ID)
+	image.Layering.Layer, image.Layering.RollbackTarget = head.ID, snapshot.Layering.Layer
+	s.storeModified(&image)
+	return None{}, nil
+}
+
+// ListRollbackExtents returns the next extents, from start on, that the rollback of an image must zero, with their layered addresses.
+func (s *State) ListRollbackExtents(id base.FileID, start base.FileOffset) []base.Extent {
+	image, _ := s.files.Get(id)
+	extents := s.listExtentsByBirth(image.ID, start, maxExtentsPerStep, func(birth LayerID) bool {
+		return image.Layering.RollbackTarget != 0 && birth > image.Layering.RollbackTarget && birth < image.Layering.PlainFrom
+	})
+	head := s.GetLayer(image.Layering.Layer)
+	for index, extent := range extents {
+		handle, _ := head.FindHandle(extent.Unit)
+		extents[index].Storage = handle.GetAddress(extent.Storage)
+	}
+	return extents
+}
+
+// FinishRollback frees a bounded number of the plain extents, which only the old head saw, and ends the rollback
+// once none remain. Head is durable on its units, and so is the zeroing of ListRollbackExtents.
+type FinishRollback struct {
+	File base.FileID
+	Head LayerID
+}
+
+func (FinishRollback) estimateCost(*State) (Cost, error) { return maxExtentsPerStep, nil }
+
+func (c FinishRollback) apply(s *State) (isDone bool, err error) {
+	image, _ := s.files.Get(c.File)
+	if image.Layering.RollbackTarget == 0 {
+		return true, nil
+	}
+	if image.Layering.Layer != c.Head {
+		return false, fmt.Errorf("%w: layer %d is not the head of image %q", ErrLayersChanged, c.Head, image.Image.Name)
+	}
+	if isDone = s.freeExtentsBornFrom(c.File, image.Layering.PlainFrom); isDone {
+		image.Layering.RollbackTarget = 0
+		s.storeModified(&image)
+	}
+	return isDone, nil
+}
