@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ func (s *server) leadTerms(ctx context.Context) {
 		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, MaxWait: companion.MaxWait,
 		Recaller: s.nfs, Units: s.newUnitsConfig(), Logger: s.node.Logger, Metrics: coordinator.NewMetrics(s.node.Registry),
 	}
+	settings.AllowsSnapshots = os.Getenv("FENCEFS_SNAPSHOTS") == "1"
 	if s.settings.FaultInjection {
 		settings.CopyGroupNumber = control.CopyGroupNumber
 	}

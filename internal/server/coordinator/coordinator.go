@@ -56,6 +56,9 @@ type Config struct {
 	Metrics  *Metrics
 	// CopyGroupNumber is the SCSI group of the writes of a relocation. Only fault injection sets it.
 	CopyGroupNumber byte
+	// AllowsSnapshots permits new snapshots and clones. It is off because a layered image cannot yet be relocated or drained,
+	// and only an exact restore supports it. Turn it on for tests; see journal/decisions/snapshot-metadata.md.
+	AllowsSnapshots bool
 }
 
 // Requester identifies the sender of a request and, on an NFS session, the request.
@@ -87,6 +90,7 @@ type Coordinator struct {
 	leases     sync.Map // From base.ClientID to *atomic.Int64: the last renewal, on clock.
 	queue      rangelock.Table[string]
 	holds      rangelock.Table[string]
+	layerLocks rangelock.Table[string]
 	fenceCalls singleflight.Group
 	// relocationSlots bounds the memory of concurrent copies.
 	relocationSlots *semaphore.Weighted
@@ -122,7 +126,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.cleanUpLayers, c.recordLayerUsage, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

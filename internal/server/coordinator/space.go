@@ -201,6 +201,7 @@ func proposeFree[R any](c *Coordinator, a *access, fileRange, freed base.FileRan
 		if _, err := proposeFor(c, a, step); err != nil {
 			return result, err
 		}
+		deallocation.Range.End = step.Range.Start // Its layered extents remain.
 	}
 }
 
@@ -224,9 +225,13 @@ func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) err
 	return c.writeSegmentsOnce(a, segments, segmentExtents)
 }
 
-// zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed.
+// zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed, or that a snapshot or another image may see.
 func (c *Coordinator) zeroKeptBlocks(a *access, fileRange, freed base.FileRange) error {
-	for _, blocks := range (metadata.RangeSet{}).Add(metadata.GetWholeBlocks(fileRange)).Subtract(freed) {
+	kept := metadata.RangeSet{}.Add(metadata.GetWholeBlocks(fileRange)).Subtract(freed)
+	c.View(func(state *metadata.State) {
+		kept = kept.Union(state.ListLayeredRanges(a.file, metadata.GetWholeBlocks(freed)))
+	})
+	for _, blocks := range kept {
 		if err := c.zeroBlocksOnce(a, blocks); err != nil {
 			return err
 		}

@@ -161,7 +161,7 @@ func (e attributeEncoder) encodeFileValue(number int) {
 		e.PutUint32(file.Device.Major)
 		e.PutUint32(file.Device.Minor)
 	case nfsv4.FATTR4_SPACE_USED:
-		e.PutUint64(e.state.GetAllocatedBytes(file.ID))
+		e.PutUint64(e.state.GetReferencedBytes(*file))
 	case nfsv4.FATTR4_TIME_ACCESS:
 		e.encodeTime(file.AccessTime)
 	case nfsv4.FATTR4_TIME_CREATE:

@@ -55,6 +55,7 @@ var commonStatuses = statusTable{
 	{metadata.ErrFenced, nfsv4.NFS4ERR_EXPIRED},
 
 	{metadata.ErrPermission, nfsv4.NFS4ERR_PERM},
+	{metadata.ErrLayered, nfsv4.NFS4ERR_PERM},
 	{metadata.ErrOwnershipLost, nfsv4.NFS4ERR_ACCESS},
 	{metadata.ErrLiveMember, nfsv4.NFS4ERR_ACCESS},
 	{metadata.ErrPinned, nfsv4.NFS4ERR_ACCESS},

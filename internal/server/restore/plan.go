@@ -117,6 +117,9 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		return plan, err
 	}
 	p.describeSource(&plan)
+	if err := p.checkLayers(plan); err != nil {
+		return plan, err
+	}
 	input := metadata.ArchiveRestoreInput{History: p.History, Term: p.Term, HighestKey: p.HighestKey, Units: map[base.UnitID]metadata.ArchivedUnit{}, ReleasesAreas: p.isRewind}
 	hasAdvanced := p.hasAdvanced(readings)
 	for _, r := range readings {
@@ -158,6 +161,20 @@ func (p *archivePlanner) describeSource(plan *survey.Plan) {
 	}
 	if cause != "" {
 		plan.Risks = append(plan.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.Base.ListPaths()})
+	}
+}
+
+// checkLayers refuses a base other than the last state if the cluster has had layers. plan has the risks of describeSource.
+func (p *archivePlanner) checkLayers(plan survey.Plan) error {
+	switch {
+	case !p.Base.HasHadLayers() && (p.found.state == nil || !p.found.state.HasHadLayers()):
+		return nil
+	case p.isRewind:
+		return metadata.NewInexactRestoreError("--discard-later-changes goes back to the backup")
+	case len(plan.Risks) > 0:
+		return metadata.NewInexactRestoreError(plan.Risks[len(plan.Risks)-1].Cause)
+	default:
+		return nil
 	}
 }
 

@@ -1,0 +1,181 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/rangelock"
+)
+
+// The operations on layers share three rules:
+//
+//   - A unit's layer table changes only after the archive has the command that permits it, so a restore knows every row.
+//   - Every command to a unit is idempotent, and counts only after a flush on its own session.
+//   - Snapshots, rollbacks and cleanup steps of one image exclude each other, by lockLayers. Clones need no lock.
+
+// layerCommandTimeout bounds how long a unit whose disk hangs keeps an image locked or paused.
+const layerCommandTimeout = 20 * time.Second
+
+var errLayerTimeout = fmt.Errorf("a layer command took longer than %v", layerCommandTimeout)
+
+// ErrSnapshotsDisabled refuses a new snapshot or clone without Config.AllowsSnapshots.
+var ErrSnapshotsDisabled = errors.New("snapshots are not enabled in this release; for tests, start the servers with FENCEFS_SNAPSHOTS=1")
+
+func (c *Coordinator) checkSnapshotsEnabled() (err error) {
+	if !c.config.AllowsSnapshots {
+		return ErrSnapshotsDisabled
+	}
+	c.View(func(state *metadata.State) {
+		if err = state.CheckEnabled(metadata.PrepareSnapshots{}); err == nil && !state.IsArchiveActive() {
+			err = fmt.Errorf("%w: snapshots need the metadata archive, which has no member yet", metadata.ErrUnitUnavailable)
+		}
+	})
+	return err
+}
+
+// lockLayers takes the layer locks of images, in the order of their ids.
+func (c *Coordinator) lockLayers(ctx context.Context, images ...base.FileID) (unlock func(), err error) {
+	var locks []*rangelock.Lock[string]
+	unlock = func() {
+		for _, lock := range locks {
+			c.layerLocks.Release(lock)
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(images))) {
+		lock := &rangelock.Lock[string]{File: id, Range: base.WholeFile(), IsExclusive: true}
+		if err := c.layerLocks.Acquire(ctx, lock); err != nil {
+			unlock()
+			return nil, err
+		}
+		locks = append(locks, lock)
+	}
+	return unlock, nil
+}
+
+// layerOperation sends commands to one unit.
+type layerOperation func(ctx context.Context, unit base.UnitID, session *initiator.Session) error
+
+// runOnUnits runs operation on all units at once. It fails at once for a unit that is not ready. A command may
+// land after a failure, but not after the next login, which precedes every later command of the leader.
+func (c *Coordinator) runOnUnits(units []base.UnitID, operation layerOperation) error {
+	// The caller's context would close a shared session when an operator interrupts a command.
+	ctx, cancel := context.WithTimeoutCause(c.Context(), layerCommandTimeout, errLayerTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, id := range units {
+		group.Go(func() error {
+			err := metadata.ErrUnitUnavailable
+			if !c.isUnitUnavailable(id) {
+				err = c.Units.RunUnsettled(ctx, func(ctx context.Context, sessions extentio.Sessions) error {
+					session, err := sessions(ctx, id)
+					if err != nil {
+						return err
+					}
+					return operation(ctx, id, session)
+				})
+			}
+			if err != nil {
+				unit, _ := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
+				return fmt.Errorf("unit %s: %w", unit.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// runDurably is runOnUnits that flushes each unit after operation, which may be nil.
+func (c *Coordinator) runDurably(units []base.UnitID, operation layerOperation) error {
+	return c.runOnUnits(units, func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
+		if operation != nil {
+			if err := operation(ctx, unit, session); err != nil {
+				return err
+			}
+		}
+		var list extentio.CommandList
+		return getOnlySession(session).Execute(ctx, list.AddFlush(unit))
+	})
+}
+
+func getOnlySession(session *initiator.Session) extentio.Sessions {
+	return func(context.Context, base.UnitID) (*initiator.Session, error) { return session, nil }
+}
+
+// addLayersToUnits durably adds new layers to the tables of their units.
+func (c *Coordinator) addLayersToUnits(ctx context.Context, start metastore.ReadMark, layers ...metadata.LayerID) error {
+	var rows metadata.LayerRows
+	var files []base.FileID
+	c.View(func(state *metadata.State) {
+		rows = state.ListNewLayerRows(layers...)
+		for _, id := range layers {
+			files = append(files, state.GetLayer(id).File)
+		}
+	})
+	if err := c.confirmLayers(ctx, start, files...); err != nil {
+		return err
+	}
+	return c.runDurably(slices.Collect(maps.Keys(rows)), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
+		return session.SetLayers(ctx, rows[unit])
+	})
+}
+
+// confirmLayers is ConfirmFiles within Config.MaxWait.
+func (c *Coordinator) confirmLayers(ctx context.Context, start metastore.ReadMark, files ...base.FileID) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoArchive)
+	defer cancel()
+	return c.ConfirmFiles(ctx, start, files...)
+}
+
+// abandonLayers follows the failure of an operation. If the term ends first, the next one abandons them.
+func (c *Coordinator) abandonLayers(layers []metadata.LayerID) {
+	_ = c.WaitUntil(c.Context(), retryInterval, func() bool {
+		_, err := metastore.Propose(c.Leader, metadata.AbandonLayers{Layers: layers})
+		return err == nil
+	})
+}
+
+// runWithoutLayouts recalls the layouts of all files at once, and calls run while it holds them all. It waits only
+// for layouts and fences, so run is called at most once. The caller has the layer locks, which keeps two calls from deadlocking.
+func (c *Coordinator) runWithoutLayouts(ctx context.Context, operation string, files []base.FileID, run func() error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	held, released := make(chan struct{}, len(files)), make(chan struct{})
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(released)
+	for _, id := range files {
+		a := c.newAccess(Requester{}, accessModify, operation, id, base.WholeFile())
+		a.attempt = func() (err error) {
+			if c.View(func(state *metadata.State) { err = state.CheckNoLayouts(id) }); err == nil {
+				held <- struct{}{}
+				<-released
+			}
+			return err
+		}
+		group.Go(func() {
+			if err := c.queueAccess(ctx, a); err != nil {
+				cancel(fmt.Errorf("file %d: %w", id, err))
+			}
+		})
+	}
+	for range files {
+		select {
+		case <-held:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return run()
+}

@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
+)
+
+// RollBack gives an image the data of one of its snapshots. Unless force is set, the image must not be in use.
+// Once it has begun, the cleanup job of this or a later leader finishes it, even if the call fails.
+func (c *Coordinator) RollBack(ctx context.Context, id base.FileID, force bool) error {
+	snapshot, err := Query(c, func(state *metadata.State) (metadata.Snapshot, error) { return state.GetSnapshot(id) })
+	if err != nil {
+		return err
+	}
+	unlock, err := c.lockLayers(ctx, snapshot.ImageID)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	start := c.BeginRead()
+	if err := c.finishRollback(ctx, snapshot.ImageID); err != nil { // An interrupted one would block this one.
+		return err
+	}
+	command := metadata.BeginRollback{Snapshot: id, Force: force}
+	if c.View(func(state *metadata.State) { err = state.CheckRollback(command) }); err != nil { // A refusal recalls nothing.
+		return err
+	}
+	err = c.runWithoutLayouts(ctx, "rollback", []base.FileID{snapshot.ImageID}, func() error {
+		_, err := metastore.Propose(c.Leader, command)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.finishRollback(ctx, snapshot.ImageID); err != nil {
+		return fmt.Errorf("the rollback has begun and will be finished in the background, and the image waits until then: %w", err)
+	}
+	return c.confirmLayers(ctx, start, snapshot.ImageID)
+}
+
+// finishRollback does nothing unless the image is being rolled back. The caller has its layer lock.
+func (c *Coordinator) finishRollback(ctx context.Context, id base.FileID) error {
+	start := c.BeginRead()
+	image, _ := c.getFile(id)
+	if image.Layering.RollbackTarget == 0 {
+		return nil
+	}
+	err := c.addLayersToUnits(ctx, start, image.Layering.Layer)
+	for offset := base.FileOffset(0); err == nil; {
+		var extents []base.Extent
+		if c.View(func(state *metadata.State) { extents = state.ListRollbackExtents(id, offset) }); len(extents) == 0 {
+			break
+		}
+		extents = limitExtents(extents)
+		err, offset = c.zeroThroughLayer(extents), extents[len(extents)-1].Range.End
+	}
+	for isDone := false; err == nil && !isDone; {
+		isDone, err = metastore.Propose(c.Leader, metadata.FinishRollback{File: id, Head: image.Layering.Layer})
+	}
+	return err
+}
+
+func (c *Coordinator) zeroThroughLayer(extents []base.Extent) error {
+	return c.runDurably(listExtentUnits(extents), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
+		var list extentio.CommandList
+		own := slices.DeleteFunc(slices.Clone(extents), func(extent base.Extent) bool { return extent.Unit != unit })
+		return getOnlySession(session).Execute(ctx, list.AddZeroing(own, base.WholeFile()))
+	})
+}
