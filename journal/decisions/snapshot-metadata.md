@@ -1,0 +1,42 @@
+# Snapshots in the metadata and the leader
+
+**Problem.** The [layer engine](layer-engine.md) redirects writes inside a unit. The metadata must say which extents each image, snapshot and clone sees, and through which handle,
+without making an image that has no snapshot slower or larger. The leader must order its log entries and the units' commands so that any crash leaves a state that the next leader can finish.
+
+## Where a birth is stored
+
+| Option | Result |
+|---|---|
+| A field of the extent row, as first planned | A row grows from 32 to 40 bytes, which is 3.2 GB more for 400 M extents, also without snapshots. Every merge, relocation and restore must carry it. Not built |
+| **A table of ranges beside the extents** | Chosen. It is empty until an image has a snapshot. A birth belongs to a file range, so a relocation keeps it without any code. A lookup in a layered file costs one more search per level |
+
+Layer ids come from one counter, and serve as the generations. A child's id therefore exceeds its parent's, and "sees" is one comparison.
+
+## A snapshot is a file
+
+It has a file id, and the root directory resolves `IMAGE@SNAP` to it. Opens, read layouts, recalls, fences and mediated reads needed no change, and its deletion is the usual reclaim, which waits for its layouts.
+A difference needs no births on the host: two read layouts show the holes and the handles.
+
+## Departures from the plan
+
+| Plan | Built | Why |
+|---|---|---|
+| A rollback raises `PlainFrom` and zeroes every later extent through the head | It frees the plain extents, and zeroes only those that a later snapshot sees | Nothing else sees a plain extent. Freeing it takes no map page and no later copy home |
+| A layer has handles only where it has extents | A child has a handle wherever its parent has one | On every unit the tree is then a part of the logged tree, so "one child" means the same in both. An image can depend on a unit that it no longer uses |
+| REMOVE LAYER gets the layer's extents | Then also the whole unit, in steps of 4 GiB, if the row still counts pages | Pages outlast a freed extent |
+| A deleted template stays among the deleted files | A table of hidden files | The reclaim job would poll it for ever, and a full pool would wait for its space instead of reporting `ENOSPC` |
+| Hold a group's images in the order of their ids | Lock their layers in that order, and queue for all images at once | Nested holds would recall one image after the other |
+
+A rollback keeps the image's size, and the bytes beyond the snapshot's size read as zeros. RBD restores the size. Doing so would be one assignment in `BeginRollback`, since those bytes are zeroed anyway.
+
+## Tests, and what failed
+
+- The random log test draws the new commands in orders that no leader takes, and runs the extended checker after each. It found that `CreateClones` accepted a head that was prepared for a snapshot.
+  The clone then replaced its own template, and the walk over its ancestors never ended. That run had no timeout, and exhausted the machine's memory.
+- `TestRandomLayerOperationsKeepEveryImageAndSnapshot` compares every image and snapshot on real units with its expected bytes, through writes, discards, clones, rollbacks, deletions and failovers.
+  At its end no unit may have a layer. `TestNextLeaderFinishesOrAbandonsEachOperation` ends the term inside each operation.
+- The order of the commands is tested, not modeled.
+
+## Why it is off
+
+`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. Without relocation, a unit with a layered image cannot be drained or converted. A restore that is not exact is refused, so a lost unit with layers blocks it.
