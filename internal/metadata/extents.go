@@ -13,32 +13,41 @@ import (
 // The addresses of a layered file include its handles.
 func (s *State) scanFile(file File, r base.FileRange, isWriter bool) iter.Seq[base.Extent] {
 	return func(yield func(base.Extent) bool) {
-		yieldOnHome := func(extent base.Extent) bool {
-			if extent.State == base.NoneData {
-				extent.Unit = file.HomeUnit
-			}
-			return yield(extent)
-		}
-		yieldTile := func(extent base.Extent) bool {
-			if extent.State != base.NoneData || !isWriter {
-				return yieldOnHome(extent)
-			}
-			for uncommitted := range s.provisional.tile(file.ID, extent.Range) {
-				if uncommitted.State != base.NoneData {
-					uncommitted.State = base.InvalidData
-				}
-				if !yieldOnHome(uncommitted) {
-					return false
-				}
-			}
-			return true
-		}
 		if file.IsLayered() {
-			s.tileView(s.getFileView(file), r, yieldTile)
-		} else {
-			s.committed.tile(file.ID, r)(yieldTile)
+			s.scanLayeredFile(file, r, isWriter, yield)
+			return
+		}
+		for extent := range s.committed.tile(file.ID, r) {
+			if !s.yieldTile(&file, extent, isWriter, yield) {
+				return
+			}
 		}
 	}
+}
+
+func (s *State) scanLayeredFile(file File, r base.FileRange, isWriter bool, yield func(base.Extent) bool) {
+	s.tileView(s.getFileView(file), r, func(extent base.Extent) bool { return s.yieldTile(&file, extent, isWriter, yield) })
+}
+
+// yieldTile passes a committed extent or a hole of file to yield. A writer also sees the provisional extents in a hole.
+func (s *State) yieldTile(file *File, tile base.Extent, isWriter bool, yield func(base.Extent) bool) bool {
+	if tile.State != base.NoneData {
+		return yield(tile)
+	}
+	if tile.Unit = file.HomeUnit; !isWriter {
+		return yield(tile)
+	}
+	for uncommitted := range s.provisional.tile(file.ID, tile.Range) {
+		if uncommitted.State == base.NoneData {
+			uncommitted.Unit = tile.Unit
+		} else {
+			uncommitted.State = base.InvalidData
+		}
+		if !yield(uncommitted) {
+			return false
+		}
+	}
+	return true
 }
 
 func collectExtents(scan iter.Seq[base.Extent], bounds base.FileRange, maxExtents int) (extents []base.Extent) {
