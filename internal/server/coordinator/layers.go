@@ -127,8 +127,22 @@ func (c *Coordinator) addLayersToUnits(ctx context.Context, start metastore.Read
 		return err
 	}
 	return c.runDurably(slices.Collect(maps.Keys(rows)), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
+		if err := c.checkReplicasSupportLayers(unit); err != nil {
+			return err
+		}
 		return session.SetLayers(ctx, rows[unit])
 	})
+}
+
+// checkReplicasSupportLayers fails if a replica of an earlier release has joined the unit, since its store has no room for layers.
+func (c *Coordinator) checkReplicasSupportLayers(id base.UnitID) error {
+	unit, err := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
+	for _, replica := range unit.Replicas {
+		if status := c.Units.GetReplicaStatus(id, replica.Name); status != nil && status.SupportedVersion < base.ClusterVersion7 {
+			return fmt.Errorf("%w: replica %s runs an earlier release; upgrade it first", metadata.ErrLayered, replica.Name)
+		}
+	}
+	return err
 }
 
 // confirmLayers is ConfirmFiles within Config.MaxWait.
