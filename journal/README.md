@@ -65,6 +65,7 @@
 | [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
 | [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
 | [simulation](decisions/simulation.md) | Deterministic simulation |
+| [snapshot-metadata](decisions/snapshot-metadata.md) | Snapshots in the metadata and the leader: births, layers and the order of their commands |
 | [space-across-replays](decisions/space-across-replays.md) | Keeping a write's space across a replay |
 | [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |
 | [standards-storage](decisions/standards-storage.md) | The storage code against the texts that it assumes |

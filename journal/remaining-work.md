@@ -63,10 +63,21 @@ Its calls to the source's agent add to each NBD handoff of a QEMU, which is not 
 5. The injected full disk also rejects overwrites, unlike a real one. The journal's write then fails, and with it every flush and preempt of that unit.
 6. Its test of the stored format compares a checksum. The release needs a stored sample to open, as the other formats have.
 
+## Snapshots in the metadata and the leader
+
+They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/snapshot-metadata.md).
+
+1. Not built: relocation, drain, conversion, flatten and spread of layered images. Each is refused. A relocation must also move the home of an image's snapshots, and keep a child's handles a superset of its parent's.
+2. Not built: a restore that is not exact, and a `check` that compares the units' layer tables. Hidden layers stay live in those tables.
+   One inexact restore is not refused: a forced one of a backup from before the first snapshot, with no readable archive. Its images then lack the overwrites since that snapshot.
+3. Not in `test/cluster`. No test has a mirrored unit, a unit's crash, a full disk or a whole `server restore` under these operations, and no test reaches the check of a replica's release.
+4. Not measured: a guest's pause, 4,000 snapshots beside the main job, and the rollback and cleanup of a large image.
+5. Every deletion copies home all of an image's extents again, and searches them for zeros, even where the layer has no page. A later deletion restarts that pass.
+6. An operation on a sole archive member that is down waits 15 s before it fails.
+
 ## What snapshots must respect
 
-- A rollback calls `revokeAllAttachments` with a cause other than `CauseForce`, which raises the image's generation.
 - The observer of each table that a restore needs calls `requiredChange.addFile`, or replies do not wait for the archive.
-- Clones set `HasHashedSerial`. The refusal of a tool, in `connection.OpenDevice`, should name snapshots.
-- Migrations to version 7 go in `State.migrateToVersion7`. A replica of 0.3.0 in a cluster of version 7 only gets a warning, so check `SupportedVersion`.
+- The refusal of a tool, in `connection.OpenDevice`, should name snapshots.
+- Migrations to version 7 go in `State.migrateToVersion7`.
 - `ring.MaxSize` is 2 PiB, `store.MaxSize` 1 PiB, and `IsSizeFixed` refuses growth. Every change of a ring's data goes through `sequencer.appendChanges`.

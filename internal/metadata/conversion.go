@@ -40,6 +40,8 @@ func (c ConvertUnit) apply(s *State) (Unit, error) {
 		err = fmt.Errorf("%w: unit %q is a third-party target, or mode %d is unknown", ErrInvalid, unit.Name, c.Mode)
 	case unit.Draining:
 		err = fmt.Errorf("%w: unit %q is being drained; remove it, or cancel the drain first", ErrInvalid, unit.Name)
+	case s.checkUnitUnlayered(unit) != nil:
+		err = s.checkUnitUnlayered(unit)
 	case c.Mode == ConversionDrained:
 		err = s.drainForConversion(unit)
 	case len(unit.Replicas) < 2:
@@ -67,7 +69,7 @@ func (s *State) drainForConversion(unit Unit) error {
 	return nil
 }
 
-// IsUnitEmpty reports whether no file has its home or any storage on unit.
+// IsUnitEmpty reports whether no file has its home, any storage or a layer on unit.
 func (s *State) IsUnitEmpty(unit Unit) bool {
-	return unit.HomeFileCount == 0 && s.GetUnitSpace(unit.ID).Allocated == 0
+	return unit.HomeFileCount == 0 && s.GetUnitSpace(unit.ID).Allocated == 0 && !s.HasLayers(unit.ID)
 }

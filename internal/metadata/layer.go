@@ -308,9 +308,9 @@ func checkUnlayered(file File, operation string) error {
 	}
 }
 
-// checkUnitUnlayered refuses the drain of a unit on which a layered file depends.
+// checkUnitUnlayered refuses the drain or conversion of a unit on which a layered file depends.
 func (s *State) checkUnitUnlayered(unit Unit) error {
-	if !unit.Draining || s.layers.Len() == 0 {
+	if s.layers.Len() == 0 {
 		return nil
 	}
 	for _, id := range s.ListUnitFiles(unit.ID) {

@@ -118,8 +118,8 @@ func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, fullName string
 		return image, "", fmt.Errorf("%w: image %q has %d snapshots", ErrLimit, image.Image.Name, MaxSnapshotsPerImage)
 	}
 	for _, id := range s.ListFileUnits(image) {
-		if unit, _ := s.units.Get(id); unit.Draining {
-			return image, "", fmt.Errorf("%w: unit %q is draining; wait until image %q has left it", ErrLayered, unit.Name, image.Image.Name)
+		if unit, _ := s.units.Get(id); unit.Draining || unit.Conversion != ConversionNone {
+			return image, "", fmt.Errorf("%w: unit %q of image %q is being drained or converted; wait for that", ErrLayered, unit.Name, image.Image.Name)
 		}
 	}
 	fullName, err = s.checkNewSnapshotName(image, spec.Name)

@@ -19,7 +19,10 @@ func (c DrainUnit) apply(s *State) (Unit, error) {
 	unit, err := s.updateUnit(c.Unit, func(unit *Unit) error {
 		unit.Draining, unit.Conversion = c.Draining, ConversionNone
 		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
-		return s.checkUnitUnlayered(*unit)
+		if c.Draining {
+			return s.checkUnitUnlayered(*unit)
+		}
+		return nil
 	})
 	free := s.getAllocatableBytes()
 	for _, other := range s.units.All() {

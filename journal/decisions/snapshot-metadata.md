@@ -31,6 +31,7 @@ A rollback keeps the image's size, and the bytes beyond the snapshot's size read
 
 ## Tests, and what failed
 
+- A first `scanFile` shared a closure between plain and layered files, which allocated once per extent: 1,124 allocations in `BenchmarkScale/HandOffAgedImage`, against 101 before. With a method it has 85.
 - The random log test draws the new commands in orders that no leader takes, and runs the extended checker after each. It found that `CreateClones` accepted a head that was prepared for a snapshot.
   The clone then replaced its own template, and the walk over its ancestors never ended. That run had no timeout, and exhausted the machine's memory.
 - `TestRandomLayerOperationsKeepEveryImageAndSnapshot` compares every image and snapshot on real units with its expected bytes, through writes, discards, clones, rollbacks, deletions and failovers.
