@@ -5,7 +5,6 @@ Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what 
 | Feature | Switch | Decision |
 |---|---|---|
 | Ring engine | `store_engine = "ring"`; in tests `FENCEFS_TEST_STORE_ENGINE=ring` | [ring-engine](decisions/ring-engine.md), [ring-speed](decisions/ring-speed.md) |
-| Record replication | `mirror_records = true`; in tests also `FENCEFS_TEST_MIRROR_RECORDS=1` | [record-replication](decisions/record-replication.md) |
 
 Pass `-count=1` to `go test` after a change of these variables.
 
@@ -42,11 +41,12 @@ The ring and the `log` engine each have their own non-temporal copy and block he
 
 ## Record replication
 
-1. Not run: all of CI with it; 50 random fault runs; a peer of 0.3.0 beside a replica that has the setting; a real rise to version 7; a pass that is abandoned; listings above 16 GiB. Only its author has read its code.
-2. Its CPU and rebuild rate are not measured. `resync_rate` is 256 MiB/s. One goroutine receives, decrypts and applies.
-3. A catch-up retries without end if both tables of a changed region are unreadable.
-4. `TestTwoDamagedTablesOfTheRingLoseNothing` lost its stream once during its set-up, under the race detector at a load of over 100. The link's 15 s timeout is the likely cause. It is not fixed.
-5. A killed primary still takes 1.2 s to detect. A rolling restart of 16 pairs has not been timed, nor a SIGTERM to a replica whose disk hangs, whose exit waits for that disk.
+It is on for every ring pair ([decision](decisions/record-replication.md)).
+
+1. Not run since it became the default: all of CI with the ring, and the promise checker. No simulated pair uses `fencefs-mirror/2` any more.
+2. It is not shown that guests keep 70% of their rate during a rebuild: copies yield to them only through `resync_rate`. Syncs of up to 9 s on a saturated disk are unexplained. Both need a quiet machine.
+3. Its CPU per write equals that of `fencefs-mirror/2` within the noise. One goroutine receives, decrypts and applies.
+4. A primary that is killed together with the leader has not been timed.
 
 ## The agent
 
