@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -42,9 +44,9 @@ func (f *File) isImage() bool { return f.kind == kindImage }
 
 func (f *File) hasRole(role companion.Role) bool { return f.isImage() && f.attachment.role == role }
 
-func (f *File) newReference(e *epoch) companion.AttachmentReference {
+func (f *File) newReference(e *session.Epoch) companion.AttachmentReference {
 	return companion.AttachmentReference{
-		Client: uint64(e.session.ClientID), Key: uint64(e.key), File: uint64(f.inode.id), Attachment: uint64(f.attachment.id),
+		Client: uint64(e.Server.ClientID), Key: uint64(e.Key), File: uint64(f.inode.id), Attachment: uint64(f.attachment.id),
 	}
 }
 
@@ -58,7 +60,7 @@ func (f *File) openAndAttach(ctx context.Context, size base.FileOffset, options 
 	if err := f.inode.waitForCloses(ctx, f.owner, nil); err != nil {
 		return newPathError("open", f.name, err)
 	}
-	return retry(ctx, func() error {
+	return retry.Do(ctx, func() error {
 		err := f.waitFor(ctx, f.newInternalRequest(operationOpen, int64(size), 0))
 		if err == nil {
 			err = newPathError("open", f.name, f.checkGeneration(options.ExpectedGeneration))
@@ -149,7 +151,7 @@ func (f *File) resumeAttachment(session *nfsclient.Session) error {
 // checkRole is the step that learns the present role of a request's File.
 func (n *inode) checkRole(request *Request) error {
 	file, e := request.file, n.epoch
-	result, err := e.session.Companion.CheckAttachment(n.client.lifetime, file.newReference(e), false)
+	result, err := e.Server.Companion.CheckAttachment(n.client.lifetime, file.newReference(e), false)
 	if err != nil {
 		return fmt.Errorf("check attachment: %w", err)
 	}
@@ -169,7 +171,7 @@ func (n *inode) startRoleCheck(request *Request) (prerequisite step, isStarted b
 	file, e, reference := request.file, n.epoch, request.file.newReference(n.epoch)
 	var result companion.RoleResult
 	return n.blockOnAttempt(request, func() (err error) {
-		result, err = e.session.Companion.CheckAttachment(n.client.lifetime, reference, false)
+		result, err = e.Server.Companion.CheckAttachment(n.client.lifetime, reference, false)
 		return err
 	}, func(err error) {
 		if err == nil {
@@ -190,16 +192,16 @@ func (n *inode) checkWritable(request *Request) error {
 }
 
 // endAttachment follows the CLOSE of f. Its error is transient.
-func (f *File) endAttachment(e *epoch) (err error) {
+func (f *File) endAttachment(e *session.Epoch) (err error) {
 	client := f.inode.client
 	switch {
 	case f.kind == kindUnattached:
 	case f.isAnonymous || f.mustDetach:
-		err = e.session.Companion.DetachImage(client.lifetime, e.session.ClientID, f.inode.id, []byte(f.owner))
+		err = e.Server.Companion.DetachImage(client.lifetime, e.Server.ClientID, f.inode.id, []byte(f.owner))
 	case f.isImage() && client.config.IsOwnerLive == nil && !f.isOnlyForReplay:
-		err = e.session.Companion.ReleaseAttachment(client.lifetime, f.newReference(e))
+		err = e.Server.Companion.ReleaseAttachment(client.lifetime, f.newReference(e))
 	}
-	if !isTransient(err) { // The server no longer has the attachment.
+	if !retry.IsTransient(err) { // The server no longer has the attachment.
 		return nil
 	}
 	return err

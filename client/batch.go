@@ -5,6 +5,8 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -24,7 +26,8 @@ const maxOverlapScanCount = 128
 type batch struct {
 	inode        *inode
 	commands     extentio.CommandList
-	pendingCount int // Commands, or the layout commit, in flight.
+	units        []base.UnitID // Those that need a flush.
+	pendingCount int           // Commands, or the layout commit, in flight.
 	failure      batchFailure
 	end          retention.Sequence
 	update       layoutUpdate
@@ -58,6 +61,12 @@ func (u *layoutUpdate) absorb(other *layoutUpdate) {
 		u.extents.Insert(extent)
 	}
 	u.size, *other = max(u.size, other.size), layoutUpdate{}
+}
+
+func (b *batch) addUnit(unit base.UnitID) {
+	if !slices.Contains(b.units, unit) {
+		b.units = append(b.units, unit)
+	}
 }
 
 func (b *batch) isFlushed() bool { return b.pendingCount == 0 && b.failure == failureNone }
@@ -99,7 +108,7 @@ func (n *inode) sendHeldRecords() {
 		var commands []*extentio.Command
 		if record.Data != nil {
 			commands = b.commands.AddWrite(n.extents, record.Range.Start, record.Data)
-			n.findLink(commands[0].Unit).needsFlush = true // A write lies inside one extent.
+			b.addUnit(commands[0].Unit) // A write lies inside one extent.
 		} else {
 			commands = b.commands.AddZeroing(n.extents, record.Range)
 			n.requireFlush(record.Range)
@@ -126,7 +135,7 @@ func (n *inode) findUnacknowledgedOverlap(fileRange base.FileRange, end retentio
 // requireFlush marks the units of a zeroing. Zeroing a hole takes no command, but its flush proves that the key is live.
 func (n *inode) requireFlush(fileRange base.FileRange) {
 	for extent := range n.extents.Clip(fileRange) {
-		n.findLink(extent.Unit).needsFlush = true
+		n.openBatch.addUnit(extent.Unit)
 	}
 }
 
@@ -137,11 +146,8 @@ func (n *inode) flush() {
 	}
 	n.sendHeldRecords()
 	b := n.openBatch
-	for index := range n.links {
-		if link := &n.links[index]; link.needsFlush {
-			link.needsFlush = false
-			b.pendingCount += n.enqueueCommands(b.commands.AddFlush(link.unit), b, true)
-		}
+	for _, unit := range b.units {
+		b.pendingCount += n.enqueueCommands(b.commands.AddFlush(unit), b, true)
 	}
 	b.end, n.flushedEnd, n.unflushedSize = n.log.End(), n.log.End(), 0
 	n.flushingBatches = append(n.flushingBatches, b)
@@ -158,11 +164,11 @@ func (b *batch) Complete(command *initiator.Command, err error) {
 		b.failure, n.mustRecover = max(b.failure, failureRejected), true
 	default:
 		b.failure, n.mustRecover = failureUnsettled, true
-		n.epoch.checkRevocation(err)
+		n.epoch.CheckRevocation(err)
 		// The unit may have dropped other files' cached writes too. Ending the session makes them replay.
 		for _, failed := range b.commands.Commands() {
 			if &failed.Command == command {
-				n.findLink(failed.Unit).session.Close()
+				n.links.Find(failed.Unit).Session.Close()
 			}
 		}
 	}
@@ -196,7 +202,7 @@ func (n *inode) retireOldestBatch() {
 	n.log.Release(b.end)
 	n.completeAll(&b.syncs, nil)
 	b.commands.Reset()
-	b.changesStorage = false
+	b.units, b.changesStorage = b.units[:0], false
 	n.freeBatches = append(n.freeBatches, b)
 }
 
@@ -213,26 +219,26 @@ func (n *inode) startCommit(oldest *batch) {
 	go oldest.commit(n.epoch, n.layoutStateID)
 }
 
-func (b *batch) commit(e *epoch, stateID nfsclient.StateID) {
+func (b *batch) commit(e *session.Epoch, stateID nfsclient.StateID) {
 	n := b.inode
 	ranges := make([]base.FileRange, len(b.update.extents))
 	for index, extent := range b.update.extents {
 		ranges[index] = extent.Range
 	}
-	err := e.session.CommitLayout(e.lifetime, n.id, stateID, ranges, b.update.size)
-	e.checkRevocation(err)
+	err := e.Server.CommitLayout(e.Lifetime, n.id, stateID, ranges, b.update.size)
+	e.CheckRevocation(err)
 	isRejected := nfsclient.HasStatus(err, nfsv4.NFS4ERR_NOSPC) // No unit accepts the metadata archive.
-	if isTransient(err) {
-		wait.Sleep(e.lifetime, serverRetryDelay)
+	if retry.IsTransient(err) {
+		wait.Sleep(e.Lifetime, serverRetryDelay)
 	} else if err != nil && !isRejected {
 		// The server and this client disagree about the layout. A new key resets both.
-		e.revoke(err)
+		e.Revoke(err)
 	}
 
 	n.mutex.Lock()
 	if err == nil {
 		n.committedSize, b.update = max(n.committedSize, b.update.size), layoutUpdate{}
-	} else if e.lifetime.Err() != nil {
+	} else if e.Lifetime.Err() != nil {
 		b.failure, n.mustRecover = failureUnsettled, true
 	} else if isRejected {
 		b.failure, n.mustRecover = failureRejected, true

@@ -3,7 +3,10 @@ package client
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -13,6 +16,8 @@ const (
 	// Beyond maxClientCallCount calls of all inodes, only an inode without a call fetches or changes extents. The reply to a
 	// logged grant can wait for a silent unit in its slot, and the files of other units need the remaining slots.
 	maxClientCallCount = 256
+	// serverRetryDelay precedes the repetition of a call that runs outside a step.
+	serverRetryDelay = 20 * time.Millisecond
 )
 
 // call is a server round trip, or a login, that runs beside the inode's requests
@@ -71,7 +76,7 @@ func (n *inode) blockOnAttempt(request *Request, attempt func() error, apply fun
 	}
 	var err error
 	run := func() error {
-		if err = attempt(); isTransient(err) {
+		if err = attempt(); retry.IsTransient(err) {
 			return err
 		}
 		return nil
@@ -91,13 +96,13 @@ func (n *inode) addCall(c *call) {
 }
 
 // runCall makes one attempt. After a transient error it returns late, so that the next attempt backs off.
-func (n *inode) runCall(c *call, e *epoch, delay backoff) {
+func (n *inode) runCall(c *call, e *session.Epoch, delay retry.Backoff) {
 	err := c.run()
 	n.client.runningCallCount.Add(-1)
-	e.checkRevocation(err)
+	e.CheckRevocation(err)
 	if mustRepeatCall(err) {
 		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)
-		delay.wait(n.client.lifetime)
+		delay.Wait(n.client.lifetime)
 	} else {
 		delay = 0
 	}
@@ -109,7 +114,9 @@ func (n *inode) runCall(c *call, e *epoch, delay backoff) {
 }
 
 // mustRepeatCall is isTransient, except that the request for an unreachable unit goes through the server instead.
-func mustRepeatCall(err error) bool { return isTransient(err) && !errors.Is(err, errUnreachable) }
+func mustRepeatCall(err error) bool {
+	return retry.IsTransient(err) && !errors.Is(err, session.ErrUnreachable)
+}
 
 func (n *inode) applyReturnedCalls() {
 	for _, c := range n.calls {

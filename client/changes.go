@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 )
@@ -30,7 +32,7 @@ type listing struct {
 
 // layoutVersion is equal in two listings only if the client has held every extent of the first until the second.
 type layoutVersion struct {
-	epoch             *epoch
+	epoch             *session.Epoch
 	invalidationCount uint64
 }
 
@@ -41,7 +43,7 @@ type layoutVersion struct {
 // discarded. Otherwise, and while a unit is unreachable, they can include more. Both Files must be of one Client,
 // have no unsynced writes, and not change during the call.
 func (f *File) ListChanges(ctx context.Context, older *File, offset, length int64) (changes []Region, end int64, err error) {
-	for delay := backoff(0); ; delay.wait(ctx) {
+	for delay := retry.Backoff(0); ; delay.Wait(ctx) {
 		c := comparison{ctx: ctx}
 		end, err = c.compareFiles(f, older, offset, length)
 		if !errors.Is(err, errLayoutChanged) {
@@ -96,7 +98,7 @@ func (l listing) findExtent(offset base.FileOffset) (extent base.Extent, isFound
 // and then checks that the layouts were held throughout, which keeps their layers and extents in place.
 type comparison struct {
 	ctx     context.Context
-	epoch   *epoch
+	epoch   *session.Epoch
 	changes []Region
 }
 
@@ -198,7 +200,7 @@ func (c *comparison) compareStorage(newer, older base.Extent) (runs []base.FileR
 		return []base.FileRange{newer.Range}
 	}
 	var changed []base.DeviceRange
-	session, err := c.epoch.getUnitSession(newer.Unit)
+	session, err := c.epoch.GetUnitSession(newer.Unit)
 	if err == nil {
 		changed, err = session.CompareLayers(c.ctx, olderHandle, newerHandle, blocks)
 	}
@@ -213,11 +215,11 @@ func (c *comparison) compareStorage(newer, older base.Extent) (runs []base.FileR
 
 // visitAllocation divides extent into runs. What no fencefs unit reports as deallocated counts as allocated.
 func (c *comparison) visitAllocation(extent base.Extent, visit func(run base.FileRange, isAllocated bool)) {
-	if extent.Unit == 0 || c.epoch.client.getUnit(extent.Unit).isThirdParty.Load() {
+	if extent.Unit == 0 || c.epoch.IsThirdParty(extent.Unit) {
 		visit(extent.Range, true)
 		return
 	}
-	session, err := c.epoch.getUnitSession(extent.Unit)
+	session, err := c.epoch.GetUnitSession(extent.Unit)
 	if err != nil {
 		visit(extent.Range, true)
 		return

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/fencefs/fencefs/client/internal/receipts"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bootid"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -24,6 +24,7 @@ type Client struct {
 	// Constant after Dial.
 	config       Config
 	connection   *nfsclient.Connection
+	sessions     *session.Manager
 	root         base.FileID
 	bootID       bootid.ID
 	retentionID  base.RetentionID
@@ -35,21 +36,16 @@ type Client struct {
 	retentionMutex sync.Mutex // No other mutex is taken under it.
 	retentionLock  *os.File   // Nil without a retention directory, and after Close.
 
-	receipts       receipts.Store
 	modifiedRanges sync.Map // An *extentio.Map by base.FileID, which the mutex of that inode guards.
 
 	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
 	counters         counters
 	replayFailureLog rate.Sometimes
-	busyInodeCount   atomic.Int32 // Inodes with commands in flight.
 	runningCallCount atomic.Int32 // Calls whose run has not returned.
 
 	// mutex is never held together with an inode's.
 	mutex            sync.Mutex
-	epoch            *epoch        // The newest epoch. It may be revoked.
-	epochReplaced    chan struct{} // Closed when epoch changes.
 	inodes           map[base.FileID]*inode
-	units            map[base.UnitID]*unit
 	isClosing        bool
 	cancelledChanges []<-chan struct{} // Each is closed once its change of the namespace is answered. It is copied on write.
 }
@@ -82,11 +78,12 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:           config,
 		replayFailureLog: rate.Sometimes{Interval: time.Minute},
-		epochReplaced:    make(chan struct{}),
 		inodes:           map[base.FileID]*inode{},
-		units:            map[base.UnitID]*unit{},
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
+	c.sessions = session.NewManager(c.lifetime, session.Config{
+		Instance: config.Instance, DisableDirectIO: config.DisableDirectIO, DialUnit: config.DialUnit, Logger: config.Logger,
+	})
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(translateError(err), c.stop())
 	}
@@ -105,7 +102,9 @@ func (c *Client) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.loadReceipts(history != nil)
+	if c.config.RetentionDirectory != "" {
+		c.sessions.LoadReceipts(c.config.RetentionDirectory, c.bootID, history != nil)
+	}
 	logs, err := c.recoverLogs()
 	if err == nil {
 		err = c.advanceProcessRecord(len(logs) > 0)
@@ -139,7 +138,7 @@ func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err 
 	if err != nil {
 		return err
 	}
-	if err := retry(ctx, func() error { return c.startEpoch(ctx) }); err != nil {
+	if err := c.sessions.Join(ctx, c.connection, c.retentionID); err != nil {
 		return err
 	}
 	c.background.Go(c.replaceRevokedEpochs)
@@ -174,7 +173,7 @@ func (c *Client) Close(ctx context.Context) error {
 		err = errors.Join(err, file.closeError)
 	}
 	if c.lifetime.Err() == nil {
-		err = errors.Join(err, c.getEpoch().session.Destroy(c.lifetime))
+		err = errors.Join(err, c.sessions.GetEpoch().Server.Destroy(c.lifetime))
 	}
 	return errors.Join(err, c.stop())
 }
@@ -185,7 +184,7 @@ func (c *Client) stop() error {
 		c.connection.Close()
 	}
 	c.background.Wait()
-	return errors.Join(c.receipts.Close(), c.unlockRetentionDirectory())
+	return errors.Join(c.sessions.Close(), c.unlockRetentionDirectory())
 }
 
 // Err returns nil until the client has been closed or its host removed from the cluster.
@@ -209,7 +208,7 @@ func (c *Client) acquireInode(id base.FileID, size base.FileOffset) *inode {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.inodes[id] == nil {
-		c.inodes[id] = newInode(c.epoch, id, size)
+		c.inodes[id] = newInode(c, c.sessions.GetEpoch(), id, size)
 	}
 	c.inodes[id].referenceCount++
 	return c.inodes[id]

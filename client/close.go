@@ -10,6 +10,8 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -116,13 +118,13 @@ func (n *inode) closeFile(request *Request) error {
 
 // closeOnServer ends the open and the attachment of a closed File. Its error is
 // transient: any other means that the server no longer has the state.
-func (f *File) closeOnServer(e *epoch) error {
+func (f *File) closeOnServer(e *session.Epoch) error {
 	n := f.inode
-	if f.session == e.session {
+	if f.session == e.Server {
 		if err := f.recordDeferredHandoff(e); err != nil {
 			return err
 		}
-		if err := e.session.Close(n.client.lifetime, n.id, f.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+		if err := e.Server.Close(n.client.lifetime, n.id, f.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
 			return err
 		}
 		n.mutex.Lock()
@@ -139,7 +141,7 @@ func (n *inode) canCloseInBackground(file *File) bool {
 		return false
 	}
 	sharesOpenOwner := func(other *File) bool { return other != file && other.owner == file.owner }
-	staysOpen := func(other *File) bool { return other.openCount > 0 && other.session == n.epoch.session }
+	staysOpen := func(other *File) bool { return other.openCount > 0 && other.session == n.epoch.Server }
 	return slices.ContainsFunc(n.files, staysOpen) && !slices.ContainsFunc(n.files, sharesOpenOwner)
 }
 
@@ -152,8 +154,8 @@ func (n *inode) startBackgroundClose(request *Request) (prerequisite step, isSta
 	}
 	file.isClosed = true
 	go func() {
-		err := retry(c.lifetime, func() error {
-			e, err := c.waitForEpoch(c.lifetime)
+		err := retry.Do(c.lifetime, func() error {
+			e, err := c.sessions.WaitForEpoch(c.lifetime)
 			if err != nil {
 				return err
 			}

@@ -138,13 +138,13 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 		blocks, stateID := extentio.AlignInward(deferred.Range, base.BlockSize), n.writers[0].stateID
 		if !blocks.IsEmpty() {
 			n.cacheHole(blocks)
-			group.Go(func() error { return e.session.DeallocateUnderLayout(n.client.lifetime, n.id, stateID, blocks) })
+			group.Go(func() error { return e.Server.DeallocateUnderLayout(n.client.lifetime, n.id, stateID, blocks) })
 		}
 	}
 	n.discards.deferred, n.discards.isDue, n.deallocationDone = n.discards.deferred[count:], false, done
 	go func() {
 		defer close(done)
-		e.checkRevocation(group.Wait())
+		e.CheckRevocation(group.Wait())
 	}()
 	return nil
 }

@@ -1,19 +1,15 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
-	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Errors are matched with errors.Is. A missing file gives fs.ErrNotExist, an
@@ -47,12 +43,6 @@ var (
 	ErrOutOfRange = errors.New("range is outside the file")
 )
 
-// errTransient marks a failure that a later attempt may not have.
-var errTransient = errors.New("temporary failure")
-
-// errHostRefused ends a client permanently.
-var errHostRefused = fmt.Errorf("%w: this host was removed from the cluster", fs.ErrPermission)
-
 var publicErrors = []struct{ cause, public error }{
 	{nfs.Error(nfsv4.NFS4ERR_NOENT), fs.ErrNotExist},
 	{nfs.Error(nfsv4.NFS4ERR_STALE), fs.ErrNotExist},
@@ -81,47 +71,4 @@ func translateError(err error) error {
 		}
 	}
 	return err
-}
-
-// isRevocation reports whether err shows that the key, or state held under it, is gone.
-func isRevocation(err error) bool {
-	return errors.Is(err, companion.ERR_KEY_REVOKED) || nfsclient.HasStatus(err,
-		nfsv4.NFS4ERR_BAD_STATEID, nfsv4.NFS4ERR_EXPIRED, nfsv4.NFS4ERR_ADMIN_REVOKED, nfsv4.NFS4ERR_DELEG_REVOKED)
-}
-
-var transientErrors = []error{
-	errTransient, nfsclient.ErrSessionExpired, nfsclient.ErrVerifierChanged, companion.ERR_DELAY, companion.ERR_STALE_CLIENT,
-}
-
-// isTransient reports whether the call that failed with err should be repeated.
-func isTransient(err error) bool {
-	return slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) ||
-		isRevocation(err) ||
-		nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY, nfsv4.NFS4ERR_GRACE, nfsv4.NFS4ERR_OLD_STATEID,
-			nfsv4.NFS4ERR_LAYOUTTRYLATER, nfsv4.NFS4ERR_RECALLCONFLICT, nfsv4.NFS4ERR_RETURNCONFLICT)
-}
-
-const (
-	minRetryDelay = time.Millisecond
-	maxRetryDelay = 200 * time.Millisecond
-	// serverRetryDelay precedes the repetition of a call that runs outside a step.
-	serverRetryDelay = 20 * time.Millisecond
-)
-
-// backoff is the delay before the next attempt. It starts at zero and then doubles.
-type backoff time.Duration
-
-func (b *backoff) wait(ctx context.Context) {
-	wait.Sleep(ctx, time.Duration(*b))
-	*b = min(max(2**b, backoff(minRetryDelay)), backoff(maxRetryDelay))
-}
-
-// retry repeats attempt until its error is not transient or ctx ends.
-func retry(ctx context.Context, attempt func() error) error {
-	for delay := backoff(0); ctx.Err() == nil; delay.wait(ctx) {
-		if err := attempt(); !isTransient(err) {
-			return err
-		}
-	}
-	return context.Cause(ctx)
 }

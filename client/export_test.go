@@ -6,7 +6,6 @@ import (
 	"runtime"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/retention"
 )
 
@@ -15,14 +14,6 @@ func IsDeallocating(file *File) bool {
 	file.inode.mutex.Lock()
 	defer file.inode.mutex.Unlock()
 	return file.inode.isDeallocating()
-}
-
-// NewKeyEstablisher returns the function that prepares successive sessions to unit
-// for the current key of c. Unlike c, it learns of a fence only from its own calls.
-func NewKeyEstablisher(c *Client, unit base.UnitID) func(*initiator.Session) error {
-	current := c.getEpoch()
-	detached := &epoch{client: c, session: current.session, key: current.key, lifetime: c.lifetime}
-	return (&nexus{epoch: detached, id: unit, unit: detached.client.getUnit(unit)}).establishKey
 }
 
 // SimulateDeallocation makes file behave as if a deallocation were in flight until done is closed.

@@ -159,7 +159,7 @@ func (f *File) detectBarring(err error) error {
 // startOpen precedes a request of a File that is not open in the current NFS session. A new File beside
 // others uses a call, which does not stop their requests while no server answers. If that fails, openFile follows.
 func (n *inode) startOpen(request *Request) (prerequisite step, isStarted bool) {
-	file, session := request.file, n.epoch.session
+	file, session := request.file, n.epoch.Server
 	isNew := request.Operation == operationOpen && !file.isImage() && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
 	if !isNew || len(n.files) == 1 || file.mayWriteOrdinaryFile() || request.hasOpenFailed {
 		return (*inode).openFile, false
@@ -201,7 +201,7 @@ func (n *inode) openFile(request *Request) error {
 // open opens f, and resumes its attachment if it has had one. It is idempotent, and is called by a step.
 func (f *File) open() error {
 	n := f.inode
-	session := n.epoch.session
+	session := n.epoch.Server
 	n.mutex.Lock()
 	needsGeneration := f.mayWriteOrdinaryFile()
 	n.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -26,11 +27,11 @@ func (f *File) Generation() uint64 {
 // fetchGeneration follows an OPEN of f for writing. After an error, that open permits no write.
 func (f *File) fetchGeneration(session *nfsclient.Session) (uint64, error) {
 	ctx := f.inode.client.lifetime
-	for delay := backoff(0); ; delay.wait(ctx) {
+	for delay := retry.Backoff(0); ; delay.Wait(ctx) {
 		generation, err := session.Companion.GetGeneration(ctx, session.ClientID, f.inode.id, []byte(f.owner))
 		switch {
 		case errors.Is(err, companion.ERR_NOT_FOUND): // The operator has intervened since the OPEN.
-			return 0, errTransient
+			return 0, retry.ErrTransient
 		case !errors.Is(err, companion.ERR_DELAY):
 			return generation, err
 		}

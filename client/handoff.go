@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -75,15 +77,15 @@ func (f *File) isInRole(role companion.Role) bool {
 
 // callForAttachment repeats a call about the attachment of f. It is not a step, so I/O continues while there is no leader.
 func (f *File) callForAttachment(ctx context.Context, call func(companion.Client, companion.AttachmentReference) error) error {
-	return retry(ctx, func() error {
-		current, err := f.inode.client.waitForEpoch(ctx)
+	return retry.Do(ctx, func() error {
+		current, err := f.inode.client.sessions.WaitForEpoch(ctx)
 		if err != nil {
 			return err
 		}
 		f.inode.mutex.Lock()
 		reference := f.newReference(current)
 		f.inode.mutex.Unlock()
-		return call(current.session.Companion, reference)
+		return call(current.Server.Companion, reference)
 	})
 }
 
@@ -198,7 +200,7 @@ func (f *File) mayRecordHandoff() bool {
 }
 
 // recordDeferredHandoff precedes the CLOSE of a File that has no records left. Its error is transient.
-func (f *File) recordDeferredHandoff(e *epoch) error {
+func (f *File) recordDeferredHandoff(e *session.Epoch) error {
 	f.inode.mutex.Lock()
 	fingerprint, reference := f.deferredHandoff, f.newReference(e)
 	if f.lossError != nil {
@@ -209,7 +211,7 @@ func (f *File) recordDeferredHandoff(e *epoch) error {
 		return nil
 	}
 	// The server ignores or refuses it unless f is still the holder.
-	if err := e.session.Companion.RecordHandoff(f.inode.client.lifetime, reference, *fingerprint); isTransient(err) {
+	if err := e.Server.Companion.RecordHandoff(f.inode.client.lifetime, reference, *fingerprint); retry.IsTransient(err) {
 		return err
 	}
 	return nil

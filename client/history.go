@@ -81,8 +81,7 @@ func (c *Client) invalidateInodes() {
 	c.mutex.Lock()
 	inodes := slices.Collect(maps.Values(c.inodes))
 	clear(c.inodes)
-	clear(c.units) // Their ids and receipts are the predecessor's.
-	c.receipts.Clear()
+	c.sessions.ForgetUnits()
 	c.mutex.Unlock()
 	for _, n := range inodes {
 		n.mutex.Lock()

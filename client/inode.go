@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -49,7 +51,6 @@ type inode struct {
 	invalidationCount uint64
 	// inFlightCount counts SCSI commands and layout commits.
 	inFlightCount int
-	isBusy        bool // Counted in Client.busyInodeCount.
 	recalls       []nfsclient.Recall
 
 	calls            []*call    // Not applied yet.
@@ -59,9 +60,9 @@ type inode struct {
 	prefetch         prefetch
 
 	// Layouts and sessions, all of which belong to epoch.
-	epoch         *epoch
+	epoch         *session.Epoch
 	extents       extentio.Map
-	links         []link
+	links         session.Links
 	rollback      rollbackDetector
 	holder        *File // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
 	layoutStateID nfsclient.StateID
@@ -99,7 +100,7 @@ type inode struct {
 	grant                                 grantPolicy
 	discards                              discardPolicy
 	deallocationDone                      chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
-	stepDelay, callDelay, recoveryDelay   backoff
+	stepDelay, callDelay, recoveryDelay   retry.Backoff
 	logEndAtLastTick                      retention.Sequence
 	lastActiveTick, lastRecoveryTime      time.Time
 }
@@ -109,8 +110,8 @@ type inode struct {
 // and any other error fails the request.
 type step func(n *inode, request *Request) error
 
-func newInode(e *epoch, id base.FileID, size base.FileOffset) *inode {
-	n := &inode{client: e.client, id: id, epoch: e, size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
+func newInode(c *Client, e *session.Epoch, id base.FileID, size base.FileOffset) *inode {
+	n := &inode{client: c, id: id, epoch: e, links: e.NewLinks(), size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
 	n.openBatch, n.mediatedReads = n.newBatch(), map[*Request]base.FileRange{}
 	return n
 }
@@ -121,7 +122,7 @@ func (n *inode) advanceAndUnlock() {
 	if n.client.config.HoldTimeout < 0 && !n.mustRecover {
 		n.sendHeldRecords()
 	}
-	n.sendEnqueuedCommands()
+	n.links.Send(n.inFlightCount > 0)
 	if !n.isDelivering {
 		n.deliverCompletions()
 	}
@@ -185,7 +186,7 @@ func (n *inode) advance() {
 }
 
 func (n *inode) isUsable() bool {
-	return !n.mustRecover && !n.isInvalidated && !n.epoch.isRevoked.Load()
+	return !n.mustRecover && !n.isInvalidated && !n.epoch.IsRevoked()
 }
 
 // startWaitingRequests returns the first request that cannot start, and its
@@ -233,7 +234,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 			return nil, false
 		}
 		return n.afterDrain((*inode).closeFile), false
-	case file.session != n.epoch.session:
+	case file.session != n.epoch.Server:
 		return n.startOpen(request)
 	case n.mustFollowRead(request):
 		n.mustRetryBlocked = true
@@ -306,10 +307,10 @@ func (n *inode) startStep(next step, request *Request) {
 
 func (n *inode) runStep(current step, request *Request) {
 	err := current(n, request)
-	n.epoch.checkRevocation(err)
-	if isTransient(err) {
+	n.epoch.CheckRevocation(err)
+	if retry.IsTransient(err) {
 		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)
-		n.stepDelay.wait(n.client.lifetime)
+		n.stepDelay.Wait(n.client.lifetime)
 		err = nil
 	} else {
 		n.stepDelay = 0

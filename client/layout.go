@@ -2,13 +2,14 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
 	"github.com/fencefs/fencefs/client/internal/layout"
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -49,7 +50,7 @@ func (n *inode) mustMediate(until time.Time) bool {
 func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted bool) {
 	plan, isMissing := n.findMissingBlocks(request)
 	if !isMissing {
-		return n.blockOnCall(request, n.newLoginCall(n.appendUnlinkedUnits(nil, getRequiredRange(request))[0]))
+		return n.blockOnCall(request, n.newLoginCall(n.links.AppendMissingUnits(nil, n.extents, getRequiredRange(request))[0]))
 	}
 	if len(n.recalls) > 0 {
 		return nil, false
@@ -72,23 +73,19 @@ func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted 
 }
 
 func (n *inode) newLoginCall(unit base.UnitID) *call {
-	e, added := n.epoch, link{}
+	e, added := n.epoch, session.Link{}
 	run := func() (err error) {
 		added, err = n.openLink(e, unit)
 		return err
 	}
-	return &call{run: run, apply: func() {
-		if n.findLink(unit) == nil {
-			n.links = append(n.links, added)
-		}
-	}}
+	return &call{run: run, apply: func() { n.links.Add(added) }}
 }
 
 // resolveRefusal is the step that follows the failure of such a call. If the
 // layout or the session was refused, such requests go through the server for a while.
 func (n *inode) resolveRefusal(request *Request, err error) error {
-	isRefused := errors.Is(err, errUnreachable) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, nfsv4.NFS4ERR_BADLAYOUT)
-	switch retryTime := time.Now().Add(reachabilityProbeInterval); {
+	isRefused := errors.Is(err, session.ErrUnreachable) || nfsclient.HasStatus(err, nfsv4.NFS4ERR_LAYOUTUNAVAILABLE, nfsv4.NFS4ERR_BADLAYOUT)
+	switch retryTime := time.Now().Add(session.ProbeInterval); {
 	case request.isMutation() && isRefused:
 		n.mediateWritesUntil = retryTime
 	case !request.isMutation() && request.file.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS):
@@ -168,8 +165,8 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 	c.run = func() (err error) {
 		waitUntilClosed(deallocationDone)
 		for _, plan := range plans {
-			granted, err = e.getLayout(n.id, stateID, plan)
-			if err == nil || isTransient(err) {
+			granted, err = e.GetLayout(n.id, stateID, plan)
+			if err == nil || retry.IsTransient(err) {
 				break
 			}
 		}
@@ -188,18 +185,4 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		}
 	}
 	return c
-}
-
-// getLayout performs one LAYOUTGET. Its extents start at plan.Range.Start, and are for the key of e.
-func (e *epoch) getLayout(id base.FileID, stateID nfsclient.StateID, plan nfsclient.LayoutRequest) (nfsclient.Layout, error) {
-	granted, err := e.session.GetLayout(e.client.lifetime, id, stateID, plan)
-	_, hasStart := extentio.Map(granted.Extents).Find(plan.Range.Start)
-	switch {
-	case err != nil:
-	case !hasStart:
-		err = fmt.Errorf("LAYOUTGET returned no extent at offset %d", plan.Range.Start)
-	case granted.Key != e.key:
-		err = fmt.Errorf("layout is for key %v: %w", granted.Key, companion.ERR_KEY_REVOKED)
-	}
-	return granted, err
 }

@@ -1,47 +1,11 @@
 package client
 
 import (
-	"slices"
-
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 )
-
-// maxScheduledSendSize is the amount of data up to which a socket write costs more than its copies.
-const maxScheduledSendSize = 16 << 10
-
-// link is the session on which an inode reaches one unit. A flush covers only
-// the writes of its own session (safety rule 10), so the inode keeps to this
-// session, even a lost one, until a recovery replays the log on the next.
-type link struct {
-	unit       base.UnitID
-	session    *initiator.Session
-	needsFlush bool
-	needsSend  bool
-	unsentSize int // Bytes that the enqueued commands transfer.
-
-	isThirdParty bool
-}
-
-func (n *inode) findLink(unit base.UnitID) *link {
-	for index := range n.links {
-		if n.links[index].unit == unit {
-			return &n.links[index]
-		}
-	}
-	return nil
-}
-
-// appendUnlinkedUnits appends, once each, the units of the extents in fileRange that have no link.
-func (n *inode) appendUnlinkedUnits(units []base.UnitID, fileRange base.FileRange) []base.UnitID {
-	for extent := range n.extents.Clip(fileRange) {
-		if n.findLink(extent.Unit) == nil && !slices.Contains(units, extent.Unit) {
-			units = append(units, extent.Unit)
-		}
-	}
-	return units
-}
 
 // selectKeyCheckUnit returns a unit that can prove the key live (safety rule 12), if possible one with a link.
 // The layout must name it: no takeover waits for the fence on a unit that the file has left. A unit with
@@ -56,7 +20,7 @@ func (n *inode) selectKeyCheckUnit(file *File) (unit base.UnitID, isLinked bool)
 			if (extent.State == base.NoneData) != isHole {
 				continue
 			}
-			if unit = extent.Unit; n.findLink(unit) != nil {
+			if unit = extent.Unit; n.links.Find(unit) != nil {
 				return unit, true
 			}
 		}
@@ -74,13 +38,12 @@ func (n *inode) isEmptyImage(file *File) bool {
 }
 
 // openLink returns a link whose unit has been checked for a rollback. It is called without the mutex.
-func (n *inode) openLink(e *epoch, unit base.UnitID) (link, error) {
-	session, err := e.getUnitSession(unit)
+func (n *inode) openLink(e *session.Epoch, unit base.UnitID) (session.Link, error) {
+	opened, err := e.OpenLink(unit)
 	if err != nil {
-		return link{}, err
+		return session.Link{}, err
 	}
-	opened := link{unit: unit, session: session, isThirdParty: n.client.getUnit(unit).isThirdParty.Load()}
-	return opened, n.verifySavedWrites(e.lifetime, opened)
+	return opened, n.verifySavedWrites(e.Lifetime, opened)
 }
 
 // linkUnits adds a link for each of units. It is called by a step.
@@ -91,7 +54,7 @@ func (n *inode) linkUnits(units []base.UnitID) error {
 			return err
 		}
 		n.mutex.Lock()
-		n.links = append(n.links, added)
+		n.links.Add(added)
 		n.mutex.Unlock()
 	}
 	return nil
@@ -102,32 +65,8 @@ func (n *inode) enqueueCommands(commands []*extentio.Command, completer initiato
 	for _, command := range commands {
 		command.Completer = completer
 		command.Ordered = command.Ordered || isOrdered
-		link := n.findLink(command.Unit)
-		link.session.Enqueue(&command.Command)
-		link.needsSend = true
-		link.unsentSize += len(command.Output) + len(command.Input)
 	}
+	n.links.Enqueue(commands)
 	n.inFlightCount += len(commands)
 	return len(commands)
-}
-
-// sendEnqueuedCommands makes at most one socket write per unit. While the client
-// has other commands in flight, more are likely to follow, so a small write waits for them.
-func (n *inode) sendEnqueuedCommands() {
-	for index := range n.links {
-		switch link := &n.links[index]; {
-		case !link.needsSend:
-		case link.unsentSize <= maxScheduledSendSize && n.client.busyInodeCount.Load() > 0:
-			link.session.ScheduleSend()
-		default:
-			link.session.Send()
-		}
-		n.links[index].needsSend, n.links[index].unsentSize = false, 0
-	}
-	if isBusy := n.inFlightCount > 0; isBusy && !n.isBusy {
-		n.client.busyInodeCount.Add(1)
-	} else if !isBusy && n.isBusy {
-		n.client.busyInodeCount.Add(-1)
-	}
-	n.isBusy = n.inFlightCount > 0
 }

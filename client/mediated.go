@@ -5,6 +5,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -19,7 +20,7 @@ const maxMediatedRequestCount = 64
 func (n *inode) mutateThroughServer(head *Request) error {
 	n.waitForDeallocation()
 	requests := n.collectMediatedRequests(head)
-	session, options := n.epoch.session, nfsclient.MutationOptions{NeedsRemainder: !head.file.isImage()}
+	session, options := n.epoch.Server, nfsclient.MutationOptions{NeedsRemainder: !head.file.isImage()}
 	var err error
 	switch {
 	case head.Operation == OperationWrite:
@@ -33,8 +34,8 @@ func (n *inode) mutateThroughServer(head *Request) error {
 	}
 	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		// The error may belong to any of the requests, so each is repeated by itself.
-		if len(requests) > 1 && !isTransient(err) {
-			head.isIsolated, err = true, errTransient
+		if len(requests) > 1 && !retry.IsTransient(err) {
+			head.isIsolated, err = true, retry.ErrTransient
 		}
 		return head.file.detectBarring(err)
 	}
@@ -84,7 +85,7 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write, options
 	for _, write := range writes {
 		n.client.counters.mediatedWriteBytes.Add(uint64(len(write.Data)))
 	}
-	return n.epoch.session.WriteDurably(n.client.lifetime, n.id, file.stateID, writes, options)
+	return n.epoch.Server.WriteDurably(n.client.lifetime, n.id, file.stateID, writes, options)
 }
 
 // startMediatedRead reads through the server, once the server can see the
@@ -98,7 +99,7 @@ func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarte
 		return n.startSaving(), false
 	}
 	n.mediatedReads[request] = request.remaining
-	go n.runMediatedRead(n.epoch.session, request.file.stateID, request)
+	go n.runMediatedRead(n.epoch.Server, request.file.stateID, request)
 	return nil, true
 }
 
@@ -109,7 +110,7 @@ func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.St
 	} else {
 		err = n.seekThroughServer(session, stateID, request)
 	}
-	mustRetry := isTransient(err)
+	mustRetry := retry.IsTransient(err)
 	if mustRetry {
 		wait.Sleep(n.client.lifetime, serverRetryDelay)
 	}
@@ -148,7 +149,7 @@ func (n *inode) seekThroughServer(session *nfsclient.Session, stateID nfsclient.
 		return nil
 	}
 	if err == nil && end <= start { // The file changed between the two calls.
-		err = errTransient
+		err = retry.ErrTransient
 	}
 	request.regions = []Region{{int64(start), int64(min(end, request.remaining.End) - start), isHole}}
 	return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs"
@@ -61,7 +62,7 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 func (n *inode) listExtents(request *Request) error {
 	request.hasListedExtents = true
 	listed := base.NewRange(extentio.AlignOutward(request.remaining, base.BlockSize).Start, unlimitedGrantSize)
-	n.epoch.checkRevocation(n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: listed}))
+	n.epoch.CheckRevocation(n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: listed}))
 	return nil
 }
 
@@ -97,7 +98,7 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 		if isFirstRejection { // The request may no longer need an empty log.
 			isRejected, err = false, nil
 		}
-	case !isTransient(err):
+	case !retry.IsTransient(err):
 		n.mustRecover, err = true, nil
 	}
 	n.mutex.Unlock()
@@ -113,7 +114,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	n.waitForDeallocation()
 	var options nfsclient.MutationOptions
 	if !file.isImage() { // The server refuses a late write to an image by its attachment.
-		options.Key = n.epoch.key
+		options.Key = n.epoch.Key
 	}
 	err := n.writeRecordsThroughServer(file, n.log.All(), options)
 	if isServerRejection(err) { // A later record may replace the block that failed.
@@ -128,7 +129,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 // isServerRejection reports whether the server has failed a write, but not because the file is gone or has another writer.
 func isServerRejection(err error) bool {
 	_, isStatus := errors.AsType[nfs.Error](err)
-	return isStatus && !isTransient(err) && mayReplaySucceedLater(err)
+	return isStatus && !retry.IsTransient(err) && mayReplaySucceedLater(err)
 }
 
 func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention.Record], options nfsclient.MutationOptions) error {
@@ -142,7 +143,7 @@ func (n *inode) writeRecordsThroughServer(file *File, records iter.Seq[retention
 		_, err := n.writeThroughServer(file, writes, options)
 		writes = nil
 		if err == nil {
-			err = n.epoch.session.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range, options)
+			err = n.epoch.Server.WriteZeroes(n.client.lifetime, n.id, file.stateID, record.Range, options)
 		}
 		if err != nil {
 			return err

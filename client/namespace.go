@@ -10,6 +10,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -42,12 +43,12 @@ func newPathError(operation, name string, err error) error {
 
 // callServer repeats call, in the current session, until its error is not transient.
 func (c *Client) callServer(ctx context.Context, call func(*nfsclient.Session) error) error {
-	return retry(ctx, func() error {
-		current, err := c.waitForEpoch(ctx)
+	return retry.Do(ctx, func() error {
+		current, err := c.sessions.WaitForEpoch(ctx)
 		if err != nil {
 			return err
 		}
-		return call(current.session)
+		return call(current.Server)
 	})
 }
 

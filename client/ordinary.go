@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -41,7 +42,7 @@ func (n *inode) replayOrdinaryLog(file *File) error {
 	}
 	var savedEnd base.FileOffset
 	for record := range n.log.All() {
-		err := n.writeRecordsThroughServer(file, slices.Values([]retention.Record{record}), nfsclient.MutationOptions{Key: n.epoch.key})
+		err := n.writeRecordsThroughServer(file, slices.Values([]retention.Record{record}), nfsclient.MutationOptions{Key: n.epoch.Key})
 		if isServerRejection(err) {
 			n.failMutations(record.Range, err)
 		} else if err != nil {
@@ -82,12 +83,12 @@ func (n *inode) regrantRecords(file *File) error {
 // regrantRuns asks for each run of adjacent records, and returns the first that fails. It does not
 // ask again for what it has got, because a recall that waits for the replay would block that.
 func (n *inode) regrantRuns(file *File) (failed base.FileRange, _ error) {
-	session := n.epoch.session
+	session := n.epoch.Server
 	for _, run := range n.listRecordRuns() {
 		if _, hasGap := n.regranted.FindGap(run.Range); !hasGap {
 			continue
 		}
-		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.key, n.id, run.Range); err != nil {
+		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.Key, n.id, run.Range); err != nil {
 			return run.Range, fmt.Errorf("regrant bytes %d to %d: %w", run.Range.Start, run.Range.End, err)
 		}
 		n.regranted.Insert(run)
@@ -106,13 +107,13 @@ func (n *inode) listRecordRuns() (runs extentio.Map) {
 
 // dropLostBlocks drops the records in the blocks that another writer has had since the fence.
 func (n *inode) dropLostBlocks() (err error) {
-	session, runs := n.epoch.session, n.listRecordRuns()
+	session, runs := n.epoch.Server, n.listRecordRuns()
 	var lost extentio.Map
 	var claimed base.FileRange // The first that ends after the blocks that have been examined.
 	for _, run := range runs {
 		for blocks, end := run.Range, runs[len(runs)-1].Range.End; !blocks.IsEmpty(); blocks.Start = min(claimed.End, blocks.End) {
 			if claimed.End <= blocks.Start {
-				claimed, err = session.Companion.FindClaim(n.client.lifetime, session.ClientID, n.epoch.key, n.id, base.FileRange{Start: blocks.Start, End: end})
+				claimed, err = session.Companion.FindClaim(n.client.lifetime, session.ClientID, n.epoch.Key, n.id, base.FileRange{Start: blocks.Start, End: end})
 				if err != nil {
 					return err
 				} else if claimed.IsEmpty() {
@@ -125,7 +126,7 @@ func (n *inode) dropLostBlocks() (err error) {
 		}
 	}
 	if len(lost) == 0 { // The server has restored a claim since its refusal.
-		return errTransient
+		return retry.ErrTransient
 	}
 	if n.isLogPersistent() {
 		return n.dropBlocks(lost, fmt.Errorf("bytes %d to %d: %w", lost[0].Range.Start, lost[0].Range.End, companion.ERR_RANGE_LOST))

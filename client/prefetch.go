@@ -8,8 +8,6 @@ import (
 const (
 	// prefetchExtentCount is the size of a reply that fills the cache: 176 KiB.
 	prefetchExtentCount = 4096
-	// maxConcurrentPrefetches bounds the replies that one client's images have on their way, which delay its other calls.
-	maxConcurrentPrefetches = 4
 )
 
 // prefetch reads the whole extent map of an image in the background, once per layout.
@@ -26,7 +24,7 @@ func (p *prefetch) reset() { p.file, p.nextOffset = nil, 0 }
 func (n *inode) startPrefetching() {
 	if n.prefetch.file != nil && !n.prefetch.isRunning {
 		n.prefetch.isRunning = true
-		go n.runPrefetch(n.epoch.prefetchSlots)
+		go n.runPrefetch(n.epoch.PrefetchSlots)
 	}
 }
 
@@ -51,7 +49,7 @@ func (n *inode) addPrefetchCall(slots chan struct{}) *call {
 		return nil
 	}
 	gap, hasGap := n.extents.FindGap(base.FileRange{Start: min(n.prefetch.nextOffset, n.size), End: n.size})
-	if !hasGap || file.isClosed || file.session != n.epoch.session {
+	if !hasGap || file.isClosed || file.session != n.epoch.Server {
 		n.prefetch.file, n.prefetch.nextOffset = nil, gap.Start
 		return nil
 	}

@@ -38,7 +38,7 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 		return (*inode).readOverRejectedRecords, false
 	}
 	required := getRequiredRange(request)
-	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.appendUnlinkedUnits(nil, required)) > 0 {
+	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.links.AppendMissingUnits(nil, n.extents, required)) > 0 {
 		if n.mustMediate(n.mediateReadsUntil) || request.file.hasRole(companion.ROLE_YIELDED) {
 			return n.startMediatedRead(request)
 		}
@@ -95,7 +95,7 @@ func (n *inode) startKeyConfirmation(request *Request) (prerequisite step, isSta
 		n.prefetch.file, n.prefetch.nextOffset = request.file, 0
 	}
 	return n.blockOnCall(request, &call{
-		run:   func() error { return e.session.Companion.ConfirmKey(n.client.lifetime, e.session.ClientID, e.key) },
+		run:   func() error { return e.Server.Companion.ConfirmKey(n.client.lifetime, e.Server.ClientID, e.Key) },
 		apply: func() { request.isConfirmed = true },
 	})
 }
@@ -180,7 +180,7 @@ func (r *directRead) release() {
 // a recovery. That includes a successful read, if a write before it may have failed.
 func (n *inode) checkReadResult(err error) (isFinal bool) {
 	if err != nil && !scsi.IsRejection(err) {
-		n.epoch.checkRevocation(err)
+		n.epoch.CheckRevocation(err)
 		n.mustRecover = true
 	}
 	return !n.mustRecover

@@ -5,6 +5,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -51,7 +52,7 @@ func (n *inode) returnAllLayouts() error {
 	n.waitForCalls()
 	if grant := n.unnamedGrant; grant != nil {
 		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
-		if err := n.fetchLayout(grant.file, plan); isTransient(err) {
+		if err := n.fetchLayout(grant.file, plan); retry.IsTransient(err) {
 			return err
 		}
 		n.unnamedGrant = nil
@@ -66,10 +67,10 @@ func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID
 	if stateID.IsZero() {
 		return nil
 	}
-	if err := n.epoch.recordReceipts(); errors.Is(err, companion.ERR_DELAY) { // After another error the return fails too.
+	if err := n.epoch.RecordReceipts(); errors.Is(err, companion.ERR_DELAY) { // After another error the return fails too.
 		return err
 	}
-	remaining, err := n.epoch.session.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
+	remaining, err := n.epoch.Server.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
 	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -32,7 +33,7 @@ func (n *inode) recoverSessions(*Request) error {
 	if time.Since(n.lastRecoveryTime) > time.Second {
 		n.recoveryDelay = 0
 	}
-	n.recoveryDelay.wait(n.client.lifetime)
+	n.recoveryDelay.Wait(n.client.lifetime)
 	n.lastRecoveryTime = time.Now()
 
 	n.mediateRejectedLog()
@@ -47,13 +48,13 @@ func (n *inode) recoverSessions(*Request) error {
 	case errors.Is(err, ErrWriteRejected):
 		n.keepRejectedRecords(err)
 	case mayReplaySucceedLater(err):
-		if !isTransient(err) {
+		if !retry.IsTransient(err) {
 			n.client.replayFailureLog.Do(func() {
 				n.client.config.Logger.Warn("keeping unsynced writes whose replay has failed", "file", n.id, "error", err)
 			})
 		}
 		n.recoveryDelay = 0 // The step's own delay applies.
-		return fmt.Errorf("%w: replay: %w", errTransient, err)
+		return fmt.Errorf("%w: replay: %w", retry.ErrTransient, err)
 	default:
 		return n.dropRetainedWrites(err)
 	}
@@ -66,7 +67,7 @@ var replayRefusals = []error{ErrOwnershipLost, ErrDataLost, ErrPinned, ErrInUse,
 // mayReplaySucceedLater reports whether a replay that failed with err has to be repeated, with its records kept.
 // An unknown error is no reason to drop them, and a quarantine ends when the unit's own disk returns.
 func mayReplaySucceedLater(err error) bool {
-	return isTransient(err) || errors.Is(err, companion.ERR_QUARANTINED) ||
+	return retry.IsTransient(err) || errors.Is(err, companion.ERR_QUARANTINED) ||
 		!slices.ContainsFunc(replayRefusals, func(refusal error) bool { return errors.Is(translateError(err), refusal) })
 }
 
@@ -74,11 +75,11 @@ func (n *inode) replayLog() error {
 	if !n.mustRegrant && !n.isLogMediated {
 		err := n.replayDirectly()
 		switch {
-		case err == nil || isTransient(err):
+		case err == nil || retry.IsTransient(err):
 			return err
 		case !errors.Is(err, companion.ERR_QUARANTINED): // No login can settle the commands, so a preempt has to.
-			n.epoch.revoke(err)
-			return errTransient
+			n.epoch.Revoke(err)
+			return retry.ErrTransient
 		}
 		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
@@ -90,7 +91,7 @@ func (n *inode) replayLog() error {
 }
 
 func (n *inode) adoptCurrentEpoch() error {
-	current, err := n.client.waitForEpoch(n.client.lifetime)
+	current, err := n.client.sessions.WaitForEpoch(n.client.lifetime)
 	if err != nil {
 		return err
 	}
@@ -101,9 +102,9 @@ func (n *inode) adoptCurrentEpoch() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.isInvalidated {
-		return errTransient // advance fails it.
+		return retry.ErrTransient // advance fails it.
 	}
-	n.links = nil
+	n.links.Clear()
 	if n.epoch != current {
 		n.epoch, n.mustRegrant, n.regranted = current, !n.log.IsEmpty(), nil
 		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
@@ -141,10 +142,10 @@ func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
 func (n *inode) replayDirectly() error {
 	var units []base.UnitID
 	for record := range n.log.All() {
-		units = n.appendUnlinkedUnits(units, record.Range)
+		units = n.links.AppendMissingUnits(units, n.extents, record.Range)
 	}
 	for _, unit := range units {
-		n.epoch.getNexus(unit).waitForSettlement(n.hasRecall)
+		n.epoch.WaitForSettlement(unit, n.hasRecall)
 	}
 	err := n.linkUnitsForReplay(units)
 	if err != nil {
@@ -162,7 +163,7 @@ func (n *inode) replayDirectly() error {
 	syncs, update := n.mergeBatches()
 	n.openBatch.syncs, n.openBatch.update = syncs, update
 	if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
-		n.sentEnd, n.links[0].needsFlush = sentEnd, true
+		n.sentEnd, n.openBatch.units = sentEnd, units
 	}
 	n.flush()
 	return nil
@@ -262,7 +263,7 @@ func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) (err 
 		err = n.rewriteLog(kept)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", errTransient, err)
+		return fmt.Errorf("%w: %w", retry.ErrTransient, err)
 	}
 	n.size = n.committedSize
 	n.extendSizeToRecords()

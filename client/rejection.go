@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -96,7 +97,7 @@ func (n *inode) resolveRejection(request *Request) error {
 	case request != nil && request.Operation != operationClose:
 		return cause
 	case isReading:
-		return errTransient
+		return retry.ErrTransient
 	case request == nil:
 		return n.returnRecalledLayout(nil)
 	case !slices.Contains(n.writers, request.file):
@@ -230,7 +231,7 @@ func (n *inode) overlayRecords(request *Request) error {
 		}
 	}
 	for _, gap := range appendRemainder(nil, retention.Record{Range: request.remaining, Data: request.getData(request.remaining)}, retained) {
-		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, request.file.stateID, gap.Range.Start, gap.Data)
+		byteCount, err := n.epoch.Server.Read(n.client.lifetime, n.id, request.file.stateID, gap.Range.Start, gap.Data)
 		if err != nil {
 			return err
 		}

@@ -58,9 +58,9 @@ func (n *inode) writeUnsavedRanges(requests []*Request, options nfsclient.Mutati
 
 // zeroUnsavedRanges sends a zeroing or a discard.
 func (n *inode) zeroUnsavedRanges(request *Request, options nfsclient.MutationOptions) error {
-	zero := n.epoch.session.WriteZeroes
+	zero := n.epoch.Server.WriteZeroes
 	if request.Operation == OperationDiscard {
-		zero = n.epoch.session.Deallocate
+		zero = n.epoch.Server.Deallocate
 	}
 	unsaved := request.listUnsavedRanges()
 	for index, sent := range unsaved {

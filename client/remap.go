@@ -25,7 +25,7 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 	}
 	n.invalidateExtents(blocks)
 	ctx, stateID, fileRange, deallocationDone := n.client.lifetime, request.file.stateID, request.remaining, n.deallocationDone
-	session, isAllocation, isWidened := n.epoch.session, request.Operation == OperationAllocate, request.isWidened()
+	session, isAllocation, isWidened := n.epoch.Server, request.Operation == OperationAllocate, request.isWidened()
 	return n.blockOnCall(request, &call{mutated: blocks, run: func() error {
 		waitUntilClosed(deallocationDone)
 		switch {

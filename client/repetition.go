@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -148,7 +149,7 @@ func (n *inode) getModifiedRanges() *extentio.Map {
 func (n *inode) resolveRepetition(request *Request) error {
 	start, progress := base.FileOffset(request.Offset), request.Progress
 	submitted := request.getSubmittedRange()
-	if isOwn, err := n.hasOnlyOwnData(request); isTransient(err) {
+	if isOwn, err := n.hasOnlyOwnData(request); retry.IsTransient(err) {
 		return err
 	} else if isOwn { // It continues as a new request.
 		progress.releasedLength.Store(0)
@@ -161,7 +162,7 @@ func (n *inode) resolveRepetition(request *Request) error {
 	if claimed := (base.FileRange{Start: start + base.FileOffset(released.Length()), End: started.End}); err == nil && !claimed.IsEmpty() {
 		err = n.writeUnderClaim(request, claimed)
 	}
-	if isTransient(err) || errors.Is(err, ErrOutcomeUnknown) {
+	if retry.IsTransient(err) || errors.Is(err, ErrOutcomeUnknown) {
 		return err
 	} else if err != nil { // The cause is not wrapped, because ErrNoSpace invites a retry as a new request.
 		return fmt.Errorf("%w (%s)", errUnsafeRepetition, err.Error())
@@ -229,7 +230,7 @@ func (n *inode) scanRange(file *File, fileRange base.FileRange, isExpected func(
 	buffer := make([]byte, min(fileRange.Length(), nfs.MaxIOSize))
 	for !fileRange.IsEmpty() {
 		part := fileRange.Intersect(base.NewRange(fileRange.Start, nfs.MaxIOSize))
-		byteCount, err := n.epoch.session.Read(n.client.lifetime, n.id, file.stateID, part.Start, buffer[:part.Length()])
+		byteCount, err := n.epoch.Server.Read(n.client.lifetime, n.id, file.stateID, part.Start, buffer[:part.Length()])
 		if err != nil {
 			return err
 		}
@@ -245,20 +246,20 @@ func (n *inode) scanRange(file *File, fileRange base.FileRange, isExpected func(
 func (n *inode) writeUnderClaim(request *Request, fileRange base.FileRange) error {
 	c, e, blocks := n.client, n.epoch, extentio.AlignOutward(fileRange, base.BlockSize)
 	// Each later fence of this host adds its layouts to the claim, whoever has written in between.
-	isFirstFence := request.Progress.processIndex.Load()+1 == c.processIndex && e.isFirst
+	isFirstFence := request.Progress.processIndex.Load()+1 == c.processIndex && e.IsFirst
 	if !isFirstFence || len(slices.Collect(n.getModifiedRanges().Clip(fileRange))) > 0 {
 		return errUnsafeRepetition
 	}
 	if err := n.returnAllLayouts(); err != nil { // The server accepts a layout in place of the claim.
 		return err
 	}
-	if err := e.session.Companion.RegrantRange(c.lifetime, e.session.ClientID, e.key, n.id, blocks); err != nil {
+	if err := e.Server.Companion.RegrantRange(c.lifetime, e.Server.ClientID, e.Key, n.id, blocks); err != nil {
 		return err
 	}
 	n.unnamedGrant = &unnamedGrant{request.file, blocks.Start}
-	options := nfsclient.MutationOptions{Key: e.key}
+	options := nfsclient.MutationOptions{Key: e.Key}
 	if request.isZeroing() {
-		return e.session.WriteZeroes(c.lifetime, n.id, request.file.stateID, fileRange, options)
+		return e.Server.WriteZeroes(c.lifetime, n.id, request.file.stateID, fileRange, options)
 	}
 	var writes []nfsclient.Write
 	for offset := fileRange.Start; offset < fileRange.End; offset += nfs.MaxIOSize {

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -70,21 +72,21 @@ func (d *rollbackDetector) forgetRange(fileRange base.FileRange) {
 
 // recordSavedWrites precedes the release of the durable records before end.
 func (n *inode) recordSavedWrites(end retention.Sequence) {
-	if !slices.ContainsFunc(n.links, func(l link) bool { return l.isThirdParty }) {
+	if !n.links.HasThirdParty() {
 		return
 	}
 	for sequence := max(n.log.Start(), end-min(end, maxSavedWritesPerBatch)); sequence < end; sequence++ {
 		record := n.log.Get(sequence)
 		sectors := record.Range.Intersect(base.NewRange(record.Range.Start, retention.MaxRecordSize)) // A zeroing can be longer.
 		for extent := range n.extents.Clip(sectors) {
-			l := n.findLink(extent.Unit)
-			if l == nil || !l.isThirdParty || extent.Range != sectors || !extentio.HasData(extent) {
+			l := n.links.Find(extent.Unit)
+			if l == nil || !l.IsThirdParty || extent.Range != sectors || !extentio.HasData(extent) {
 				continue
 			}
 			if record.Data == nil {
 				record.Data = make([]byte, sectors.Length())
 			}
-			if saved := (&savedWrite{extent, computeSectorChecksums(record.Data), l.session}); !n.dropOverwrittenSectors(saved, sequence+1) {
+			if saved := (&savedWrite{extent, computeSectorChecksums(record.Data), l.Session}); !n.dropOverwrittenSectors(saved, sequence+1) {
 				n.rollback.writes = append(n.rollback.writes, saved)
 			}
 		}
@@ -102,25 +104,25 @@ func (n *inode) dropOverwrittenSectors(saved *savedWrite, start retention.Sequen
 }
 
 // verifySavedWrites reads back the writes that earlier sessions to the unit of l have saved. It is called without the mutex.
-func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
+func (n *inode) verifySavedWrites(ctx context.Context, l session.Link) error {
 	n.mutex.Lock()
-	unverified := slices.DeleteFunc(slices.Clone(n.rollback.writes), func(saved *savedWrite) bool { return saved.extent.Unit != l.unit || saved.session == l.session })
+	unverified := slices.DeleteFunc(slices.Clone(n.rollback.writes), func(saved *savedWrite) bool { return saved.extent.Unit != l.Unit || saved.session == l.Session })
 	n.mutex.Unlock()
-	sessions := extentio.Sessions(func(context.Context, base.UnitID) (*initiator.Session, error) { return l.session, nil })
+	sessions := extentio.Sessions(func(context.Context, base.UnitID) (*initiator.Session, error) { return l.Session, nil })
 	for _, saved := range unverified {
 		data := make([]byte, saved.extent.Range.Length())
 		err := sessions.Read(ctx, extentio.Map{saved.extent}, saved.extent.Range.Start, data)
 		if err != nil && !scsi.IsRejection(err) {
-			return fmt.Errorf("%w: verify unit %d: %w", errTransient, l.unit, err)
+			return fmt.Errorf("%w: verify unit %d: %w", retry.ErrTransient, l.Unit, err)
 		}
 		n.mutex.Lock()
 		switch index := slices.Index(n.rollback.writes, saved); {
 		case index < 0: // Its range may have changed during the read.
 		case err == nil && !saved.matchesData(data):
 			n.rollback.writes = nil
-			n.rollback.lossError = fmt.Errorf("%w: unit %d has returned without the saved write at offset %d, so its disk is old", ErrDataLost, l.unit, saved.extent.Range.Start)
+			n.rollback.lossError = fmt.Errorf("%w: unit %d has returned without the saved write at offset %d, so its disk is old", ErrDataLost, l.Unit, saved.extent.Range.Start)
 		default:
-			n.rollback.writes[index].session = l.session
+			n.rollback.writes[index].session = l.Session
 		}
 		n.mutex.Unlock()
 	}
@@ -130,13 +132,13 @@ func (n *inode) verifySavedWrites(ctx context.Context, l link) error {
 // startVerifyingSavedWrites lets an idle file learn of a rollback before a sync or a close that needs no session.
 func (n *inode) startVerifyingSavedWrites() {
 	index := slices.IndexFunc(n.rollback.writes, func(saved *savedWrite) bool { return saved.session.Err() != nil })
-	if index < 0 || n.rollback.isVerifying || n.epoch.lifetime.Err() != nil {
+	if index < 0 || n.rollback.isVerifying || n.epoch.Lifetime.Err() != nil {
 		return
 	}
 	n.rollback.isVerifying = true
-	go func(e *epoch, unit base.UnitID) {
+	go func(e *session.Epoch, unit base.UnitID) {
 		if _, err := n.openLink(e, unit); err != nil {
-			wait.Sleep(e.lifetime, reachabilityProbeInterval)
+			wait.Sleep(e.Lifetime, session.ProbeInterval)
 		}
 		n.mutex.Lock()
 		n.rollback.isVerifying = false

@@ -29,7 +29,7 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 // startSizeCheck uses a call, which does not stop other requests while no server answers.
 // Its reply is not ordered with those of other calls, so fetchSize follows unless it confirms the known size.
 func (n *inode) startSizeCheck(request *Request) (prerequisite step, isStarted bool) {
-	session, size := n.epoch.session, base.FileOffset(maxFileSize) // No file has this size.
+	session, size := n.epoch.Server, base.FileOffset(maxFileSize) // No file has this size.
 	return n.blockOnAttempt(request, func() error {
 		attributes, err := session.GetAttributes(n.client.lifetime, n.id)
 		if err == nil {
@@ -44,7 +44,7 @@ func (n *inode) fetchSize(request *Request) error {
 	n.mutex.Lock()
 	minSize := n.getUncommittedSize()
 	n.mutex.Unlock()
-	attributes, err := n.epoch.session.GetAttributes(n.client.lifetime, n.id)
+	attributes, err := n.epoch.Server.GetAttributes(n.client.lifetime, n.id)
 	if err != nil {
 		return fmt.Errorf("GETATTR: %w", err)
 	}
@@ -74,7 +74,7 @@ func (n *inode) truncate(request *Request) error {
 		return err
 	}
 	size := request.remaining.Start
-	if err := n.epoch.session.Truncate(n.client.lifetime, n.id, request.file.stateID, size); err != nil {
+	if err := n.epoch.Server.Truncate(n.client.lifetime, n.id, request.file.stateID, size); err != nil {
 		return err
 	}
 	n.mutex.Lock()

@@ -60,7 +60,7 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	if config := &n.client.config; config.DisableDirectIO && config.HoldTimeout < 0 && n.log.IsEmpty() {
 		reference.Key, grant = 0, nil // It saves each write before that completes, so it needs no layout.
 	}
-	result, err := e.session.Companion.TakeAttachment(ctx, reference, purpose)
+	result, err := e.Server.Companion.TakeAttachment(ctx, reference, purpose)
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

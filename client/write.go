@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -53,7 +54,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	}
 	for !request.remaining.IsEmpty() {
 		extent, isCached := n.extents.Find(request.remaining.Start)
-		if !isCached || !n.canMutate(request, extent) || n.findLink(extent.Unit) == nil {
+		if !isCached || !n.canMutate(request, extent) || n.links.Find(extent.Unit) == nil {
 			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.isImageTaken() {
 				return n.startMediatedMutation(request)
 			}
@@ -158,7 +159,7 @@ func (n *inode) patchSector(request *Request) error {
 	}
 	n.recordStart(request, patch.End)
 	if err := n.retain(request.file, record, extent); errors.Is(err, retention.ErrFull) {
-		return errTransient
+		return retry.ErrTransient
 	} else if err != nil {
 		return err
 	}
@@ -171,7 +172,7 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 	n.mutex.Lock()
 	if !n.mustRecover {
 		n.sendHeldRecords()
-		n.sendEnqueuedCommands()
+		n.links.Send(n.inFlightCount > 0)
 	}
 	commands := new(extentio.CommandList).AddRead(n.extents, offset, data)
 	n.mutex.Unlock()
@@ -179,7 +180,7 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 		command.Ordered = true
 	}
 	return extentio.Sessions(func(_ context.Context, unit base.UnitID) (*initiator.Session, error) {
-		return n.findLink(unit).session, nil
+		return n.links.Find(unit).Session, nil
 	}).Execute(n.client.lifetime, commands)
 }
 
@@ -191,7 +192,7 @@ func (n *inode) handleTick(now time.Time) {
 		n.saveIfDue(now)
 	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
 		n.sendHeldRecords()
-		n.sendEnqueuedCommands()
+		n.links.Send(n.inFlightCount > 0)
 	}
 	if n.logEndAtLastTick != n.log.End() {
 		n.logEndAtLastTick, n.lastActiveTick = n.log.End(), now

@@ -51,9 +51,9 @@ func (n *inode) checkDestinations(holder *File) {
 	holder.attachment.nextCheckTime = now.Add(destinationCheckInterval)
 	e, reference, takeCount := n.epoch, holder.newReference(n.epoch), holder.attachment.takeCount
 	go func() {
-		ctx, cancel := context.WithTimeout(e.lifetime, destinationCheckInterval)
+		ctx, cancel := context.WithTimeout(e.Lifetime, destinationCheckInterval)
 		defer cancel()
-		result, err := e.session.Companion.CheckAttachment(ctx, reference, true)
+		result, err := e.Server.Companion.CheckAttachment(ctx, reference, true)
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		// A destination that has joined since the reply was sent has caused another take.

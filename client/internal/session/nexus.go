@@ -1,4 +1,4 @@
-package client
+package session
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client/internal/receipts"
+	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi"
@@ -35,15 +36,15 @@ const (
 	urgentLoginTimeout = 500 * time.Millisecond
 	// promotionPollInterval is the time between portal lookups during a login at a mirrored unit.
 	promotionPollInterval = 200 * time.Millisecond
-	// reachabilityProbeInterval is the time between logins at an unreachable unit.
-	reachabilityProbeInterval = time.Second
+	// ProbeInterval is the time between logins at an unreachable unit.
+	ProbeInterval = time.Second
 
 	maxIdentificationSize = 4096
 )
 
-// errUnreachable means that the server reaches a unit and this host does not,
+// ErrUnreachable means that the server reaches a unit and this host does not,
 // and that no command of the current epoch can be outstanding there.
-var errUnreachable = fmt.Errorf("%w: unit is unreachable from this host", errTransient)
+var ErrUnreachable = fmt.Errorf("%w: unit is unreachable from this host", retry.ErrTransient)
 
 // errWrongUnit is the cause of a login that led to another logical unit.
 var errWrongUnit = errors.New("the login reached another logical unit")
@@ -56,20 +57,20 @@ type unit struct {
 	isThirdParty  atomic.Bool
 }
 
-func (c *Client) getUnit(id base.UnitID) *unit {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.units[id] == nil {
-		c.units[id] = &unit{receipts: c.receipts.GetUnit(id)}
+func (m *Manager) getUnit(id base.UnitID) *unit {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.units[id] == nil {
+		m.units[id] = &unit{receipts: m.receipts.GetUnit(id)}
 	}
-	return c.units[id]
+	return m.units[id]
 }
 
 // nexus is the registration of one epoch's key on one unit. Its successive
 // sessions share an ISID, so each login settles the commands of the one before
 // (safety rule 6).
 type nexus struct {
-	epoch *epoch
+	epoch *Epoch
 	id    base.UnitID
 	unit  *unit
 
@@ -91,11 +92,16 @@ type loginAttempt struct {
 
 // hasFailed reports whether the attempt is over and has left no live session.
 func (a *loginAttempt) hasFailed() bool {
-	return isClosed(a.done) && (a.err != nil || a.session.Err() != nil)
+	select {
+	case <-a.done:
+		return a.err != nil || a.session.Err() != nil
+	default:
+		return false
+	}
 }
 
-func (e *epoch) getNexus(id base.UnitID) *nexus {
-	unit := e.client.getUnit(id)
+func (e *Epoch) getNexus(id base.UnitID) *nexus {
+	unit := e.manager.getUnit(id)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.nexuses[id] == nil {
@@ -106,34 +112,37 @@ func (e *epoch) getNexus(id base.UnitID) *nexus {
 
 // connectAllUnits logs in ahead of need, which keeps registration out of the first write to an image.
 // It takes one unit at a time, or hosts that start together would send the leader hosts × units requests at once.
-func (e *epoch) connectAllUnits() {
-	units, err := e.session.Companion.GetUnits(e.lifetime, e.session.ClientID, e.key, 0)
-	e.checkRevocation(err)
+func (e *Epoch) connectAllUnits() {
+	units, err := e.Server.Companion.GetUnits(e.Lifetime, e.Server.ClientID, e.Key, 0)
+	e.CheckRevocation(err)
 	for _, parameters := range units {
 		select {
 		case <-e.getNexus(base.UnitID(parameters.Unit)).startLogin(&parameters).done:
 		case <-time.After(unitSilenceTimeout):
-		case <-e.lifetime.Done():
+		case <-e.Lifetime.Done():
 			return
 		}
 	}
 }
 
-// getUnitSession returns a live session to a unit, making at most one attempt to log in.
-func (e *epoch) getUnitSession(id base.UnitID) (*initiator.Session, error) {
+// GetUnitSession returns a live session to a unit, making at most one attempt to log in.
+func (e *Epoch) GetUnitSession(id base.UnitID) (*initiator.Session, error) {
 	x := e.getNexus(id)
 	attempt := x.startLogin(nil)
 	if x.unit.isUnreachable.Load() {
-		return nil, errUnreachable // The attempt goes on as a probe.
+		return nil, ErrUnreachable // The attempt goes on as a probe.
 	}
 	<-attempt.done
 	return attempt.session, attempt.err
 }
 
-// waitForSettlement waits for one attempt to log in. If only this host fails to
+// IsThirdParty reports whether a login has shown that a unit is not one of the cluster's own.
+func (e *Epoch) IsThirdParty(id base.UnitID) bool { return e.manager.getUnit(id).isThirdParty.Load() }
+
+// WaitForSettlement waits for one attempt to log in at a unit. If only this host fails to
 // reach the unit while isUrgent holds, it settles the old session by retiring the key.
-func (x *nexus) waitForSettlement(isUrgent func() bool) {
-	attempt := x.startLogin(nil)
+func (e *Epoch) WaitForSettlement(id base.UnitID, isUrgent func() bool) {
+	attempt := e.getNexus(id).startLogin(nil)
 	select {
 	case <-attempt.reachedByServer:
 	case <-attempt.done:
@@ -144,7 +153,7 @@ func (x *nexus) waitForSettlement(isUrgent func() bool) {
 			return
 		case <-time.After(urgentLoginTimeout):
 			if isUrgent() {
-				x.epoch.revoke(errUnreachable)
+				e.Revoke(ErrUnreachable)
 			}
 		}
 	}
@@ -161,7 +170,7 @@ func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 		go func() {
 			defer close(attempt.done)
 			attempt.session, attempt.err = x.connect(parameters, attempt.reachedByServer)
-			x.epoch.checkRevocation(attempt.err)
+			x.epoch.CheckRevocation(attempt.err)
 		}()
 	}
 	return x.attempt
@@ -170,19 +179,19 @@ func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
 func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
 	var lookupError error
 	if parameters == nil {
-		parameters, lookupError = x.fetchParameters(x.epoch.lifetime)
+		parameters, lookupError = x.fetchParameters(x.epoch.Lifetime)
 	}
 	x.parameters = cmp.Or(parameters, x.parameters)
 	if lookupError == nil {
 		close(reachedByServer)
-	} else if x.parameters == nil || !errors.Is(lookupError, errTransient) {
+	} else if x.parameters == nil || !errors.Is(lookupError, retry.ErrTransient) {
 		return nil, lookupError
 	}
 	startTime := time.Now()
 	session, err := x.logIn()
 	if err != nil {
 		x.recordLoginFailure(startTime, lookupError == nil, err)
-		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
+		return nil, fmt.Errorf("%w: unit %d: %w", retry.ErrTransient, x.id, err)
 	}
 	err = x.establishKey(session)
 	if errors.Is(err, errWrongUnit) {
@@ -192,19 +201,19 @@ func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- 
 	}
 	if err != nil {
 		session.Close()
-		return nil, fmt.Errorf("%w: unit %d: %w", errTransient, x.id, err)
+		return nil, fmt.Errorf("%w: unit %d: %w", retry.ErrTransient, x.id, err)
 	}
 	if x.unit.isUnreachable.Swap(false) {
-		x.epoch.client.config.Logger.Info("returning to direct I/O", "unit", x.id)
+		x.epoch.manager.config.Logger.Info("returning to direct I/O", "unit", x.id)
 	}
 	return session, nil
 }
 
 // fetchParameters asks for the current portals. It succeeds only if the server reaches the unit.
 func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, portalLookupTimeout, errTransient)
+	ctx, cancel := context.WithTimeoutCause(ctx, portalLookupTimeout, retry.ErrTransient)
 	defer cancel()
-	units, err := x.epoch.session.Companion.GetUnits(ctx, x.epoch.session.ClientID, x.epoch.key, x.id)
+	units, err := x.epoch.Server.Companion.GetUnits(ctx, x.epoch.Server.ClientID, x.epoch.Key, x.id)
 	if err == nil && len(units) != 1 {
 		err = fmt.Errorf("server listed %d units, expected 1", len(units))
 	}
@@ -216,7 +225,7 @@ func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, erro
 
 // logIn opens a session that ends with the epoch.
 func (x *nexus) logIn() (*initiator.Session, error) {
-	ctx, cancel := context.WithCancelCause(x.epoch.lifetime)
+	ctx, cancel := context.WithCancelCause(x.epoch.Lifetime)
 	defer cancel(nil)
 	if len(x.parameters.Portals) > 1 {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
@@ -231,14 +240,14 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 		TargetName:        x.parameters.TargetName,
 		Portals:           x.parameters.Portals,
 		LUN:               uint16(x.parameters.Lun),
-		ISID:              iscsi.NewISID(x.epoch.key),
+		ISID:              iscsi.NewISID(x.epoch.Key),
 		CHAP:              initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
 		Responder:         x.getResponder(),
 		FlushReceipt:      cmp.Or(x.unit.receipts.GetReceipt(), leaderReceipt),
 		StoreFlushReceipt: x.unit.receipts.RaiseReceipt,
 		LeaderReceipt:     leaderReceipt,
 		SilenceTimeout:    unitSilenceTimeout,
-		Dial:              x.epoch.client.config.DialUnit,
+		Dial:              x.epoch.manager.config.DialUnit,
 	})
 	if err != nil {
 		return nil, err
@@ -246,7 +255,7 @@ func (x *nexus) logIn() (*initiator.Session, error) {
 	x.unit.lastSession.Store(session)
 	go func() {
 		select {
-		case <-x.epoch.lifetime.Done():
+		case <-x.epoch.Lifetime.Done():
 			session.Close()
 		case <-session.Done():
 		}
@@ -260,7 +269,7 @@ func (x *nexus) getResponder() initiator.Responder {
 		return nil
 	}
 	return func(ctx context.Context, identifier byte, challenge []byte) ([]byte, error) {
-		return x.epoch.session.Companion.AnswerChallenge(ctx, x.epoch.session.ClientID, x.epoch.key, x.id, identifier, challenge)
+		return x.epoch.Server.Companion.AnswerChallenge(ctx, x.epoch.Server.ClientID, x.epoch.Key, x.id, identifier, challenge)
 	}
 }
 
@@ -281,7 +290,7 @@ func (x *nexus) cancelOnPromotion(ctx context.Context, primary string, cancel co
 // reservation, or hide a registration from a fence until its initiator logs in. The
 // login has ended the commands of earlier sessions, so registering again revives none.
 func (x *nexus) establishKey(session *initiator.Session) error {
-	ctx, key, server := x.epoch.lifetime, x.epoch.key, x.epoch.session
+	ctx, key, server := x.epoch.Lifetime, x.epoch.Key, x.epoch.Server
 	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 		return session.Register(ctx, key)
 	}
@@ -307,12 +316,12 @@ func (x *nexus) establishKey(session *initiator.Session) error {
 // name (RFC 8154 §2.3.1), since a target may map LUNs differently for each initiator.
 // The server answers only once it has seen, since the login, that the target has the current disk.
 func (x *nexus) verifyIdentity(session *initiator.Session) error {
-	volume, err := x.epoch.session.GetDeviceInfo(x.epoch.lifetime, base.NewDeviceID(x.id, x.epoch.key))
+	volume, err := x.epoch.Server.GetDeviceInfo(x.epoch.Lifetime, base.NewDeviceID(x.id, x.epoch.Key))
 	if err != nil {
 		return err
 	}
 	inquiry := scsi.NewInquiryVPD(scsi.DeviceIdentificationPage, maxIdentificationSize)
-	page, err := session.Query(x.epoch.lifetime, inquiry, 0, maxIdentificationSize)
+	page, err := session.Query(x.epoch.Lifetime, inquiry, 0, maxIdentificationSize)
 	if err == nil && !slices.ContainsFunc(scsi.ListUnitDesignators(page), func(candidate scsi.Designator) bool {
 		return uint32(candidate.Type) == uint32(volume.DesignatorType) && bytes.Equal(candidate.Value, volume.Designator)
 	}) {
@@ -326,7 +335,7 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 
 // recordLoginFailure falls back to the server once only this host has failed to reach the unit for fallbackTimeout.
 func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, cause error) {
-	if !isReachedByServer || x.epoch.lifetime.Err() != nil {
+	if !isReachedByServer || x.epoch.Lifetime.Err() != nil {
 		x.unreachableSince = time.Time{}
 		return
 	}
@@ -339,16 +348,16 @@ func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, 
 	}
 	// The server may have lost the unit since the login began. A lookup then waits
 	// for the unit's return or a promotion, so only a prompt answer counts.
-	ctx, cancel := context.WithTimeout(x.epoch.lifetime, failureDuration/4)
+	ctx, cancel := context.WithTimeout(x.epoch.Lifetime, failureDuration/4)
 	defer cancel()
 	if current, err := x.fetchParameters(ctx); err != nil || !slices.Equal(current.Portals, x.parameters.Portals) {
 		return
 	}
 	if x.isKeyConfirmed {
 		// Without a new login, only a preempt settles the last session's commands.
-		x.epoch.revoke(errUnreachable)
+		x.epoch.Revoke(ErrUnreachable)
 	}
 	if !x.unit.isUnreachable.Swap(true) {
-		x.epoch.client.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
+		x.epoch.manager.config.Logger.Warn("falling back to I/O through the server", "unit", x.id, "error", cause)
 	}
 }
