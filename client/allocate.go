@@ -6,7 +6,7 @@ import (
 
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
 func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
-	if n.rejection != nil {
+	if n.log.IsRejected() {
 		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
@@ -15,7 +15,7 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 	request.file.run.include(request) // It ends a run of discards, which would free this range again.
 	n.discards.recordUse(request.remaining)
 	_, needsStorage := n.extents.FindGap(request.remaining)
-	needsStorage = needsStorage || n.hasLayoutUpdate() // An extent that is cached as written may be uncommitted.
+	needsStorage = needsStorage || n.log.NeedsCommit() // An extent that is cached as written may be uncommitted.
 	for extent := range n.extents.Clip(request.remaining) {
 		needsStorage = needsStorage || extent.State != base.ReadWriteData
 	}

@@ -77,7 +77,7 @@ func (n *inode) adoptRejectedRecords(request *Request, predecessor *File) error 
 // closeDrainedFiles queues their closes ahead of any open by the same Owner.
 func (n *inode) closeDrainedFiles() {
 	for _, file := range n.files {
-		if file.isDraining && n.rejection == nil {
+		if file.isDraining && !n.log.IsRejected() {
 			file.isDraining = false
 			n.requeueBlockedRequests()
 			n.waiting.pushFront(file.newCloseRequest())

@@ -44,7 +44,7 @@ func ExpireDeferredDiscards(file *File) bool {
 func HasRejectedWrites(file *File) bool {
 	file.inode.mutex.Lock()
 	defer file.inode.mutex.Unlock()
-	return file.inode.rejection != nil || file.inode.isLogMediated
+	return file.inode.log.IsMediated()
 }
 
 // StartClose is File.Close that does not wait.
@@ -54,7 +54,7 @@ func StartClose(file *File) { file.release() }
 func IsReplayDeferred(file *File) bool {
 	file.inode.mutex.Lock()
 	defer file.inode.mutex.Unlock()
-	return errors.Is(file.inode.rejection, errReplayDeferred)
+	return errors.Is(file.inode.log.GetRejection(), errReplayDeferred)
 }
 
 // StartOpenAfterLookup queues the first request of another Open of the file of f, and returns its result.

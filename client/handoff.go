@@ -196,7 +196,7 @@ func (f *File) mayRecordHandoff() bool {
 	n := f.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return f.hasRole(companion.ROLE_HOLDER) || f.hasRole(companion.ROLE_CANDIDATE) && n.rejection != nil && n.writers[0] == f
+	return f.hasRole(companion.ROLE_HOLDER) || f.hasRole(companion.ROLE_CANDIDATE) && n.log.IsRejected() && n.writers[0] == f
 }
 
 // recordDeferredHandoff precedes the CLOSE of a File that has no records left. Its error is transient.

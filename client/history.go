@@ -114,5 +114,5 @@ func (n *inode) failInvalidatedInode() {
 		n.client.config.Logger.Error("cannot record the loss of a file's writes", "error", err)
 	}
 	n.recalls = nil
-	n.completeAll(&n.waiting, errRestored)
+	n.completeAll(n.waiting.popAll(), errRestored)
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/client/internal/session"
+	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
-	"github.com/fencefs/fencefs/internal/retention"
 )
 
 // inode is the I/O state of one file. Layouts are granted to a client and not
@@ -45,8 +45,6 @@ type inode struct {
 	isClientClosing bool
 	// isInvalidated is set permanently when the cluster is restored: see history.go.
 	isInvalidated bool
-	// mustRecover is set when a command fails. No request starts until recovery clears it.
-	mustRecover bool
 	// invalidationCount counts the removals from extents: see layoutVersion.
 	invalidationCount uint64
 	// inFlightCount counts SCSI commands and layout commits.
@@ -71,38 +69,25 @@ type inode struct {
 	size          base.FileOffset // Includes unsynced writes.
 	committedSize base.FileOffset // Last known at the server.
 
-	// log.Start() <= flushedEnd <= sentEnd <= log.End(). A flush has been sent for the
-	// records before flushedEnd, and the records from sentEnd on are held.
-	log                     retention.Log
-	flushedEnd, sentEnd     retention.Sequence
-	acknowledgedEnd         retention.Sequence // No record before it has a command in flight.
-	unflushedSize, heldSize int
-	openBatch               *batch   // Gets the records from flushedEnd on.
-	flushingBatches         []*batch // Oldest first.
-	freeBatches             []*batch
-	reads, freeReads        []*directRead // All, and those without a request.
-	isLogMediated           bool          // The log has records, and they go through the server.
-	mediatedSaveTime        time.Time     // When they are saved without a sync.
-	rejection               error         // Why the mediated log cannot be saved: see rejection.go.
+	// log has the unsynced writes, and the state of their recovery.
+	log writeback.Log[*Request]
 	// writers are the Files that may have records in the log. An image has at most one.
-	writers []*File
-	// mustRegrant is set from a change of epoch to the end of the recovery, if the log has records.
-	mustRegrant bool
-	regranted   extentio.Map // Those of their ranges that are held again.
+	writers   []*File
+	regranted extentio.Map // The ranges of the records that are held again, while log.MustRegrant.
 
 	// lastStarted is the newest incomplete request with a Progress. Only it can have a saved part and an unsent one.
 	lastStarted *Request
 
-	files         []*File
-	mediatedReads map[*Request]base.FileRange // In flight.
+	files            []*File
+	reads, freeReads []*directRead               // All, and those without a request.
+	mediatedReads    map[*Request]base.FileRange // In flight.
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
 	grant                                 grantPolicy
 	discards                              discardPolicy
 	deallocationDone                      chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
 	stepDelay, callDelay, recoveryDelay   retry.Backoff
-	logEndAtLastTick                      retention.Sequence
-	lastActiveTick, lastRecoveryTime      time.Time
+	lastRecoveryTime                      time.Time
 }
 
 // step is blocking work for a request, which is nil for a recall or a recovery.
@@ -112,14 +97,14 @@ type step func(n *inode, request *Request) error
 
 func newInode(c *Client, e *session.Epoch, id base.FileID, size base.FileOffset) *inode {
 	n := &inode{client: c, id: id, epoch: e, links: e.NewLinks(), size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
-	n.openBatch, n.mediatedReads = n.newBatch(), map[*Request]base.FileRange{}
+	n.log, n.mediatedReads = writeback.NewLog(c.config.MaxRetainedBytes, n.completeBatchCommand), map[*Request]base.FileRange{}
 	return n
 }
 
 // advanceAndUnlock ends the handling of an event.
 func (n *inode) advanceAndUnlock() {
 	n.advance()
-	if n.client.config.HoldTimeout < 0 && !n.mustRecover {
+	if n.client.config.HoldTimeout < 0 && !n.log.MustRecover() {
 		n.sendHeldRecords()
 	}
 	n.links.Send(n.inFlightCount > 0)
@@ -170,7 +155,7 @@ func (n *inode) advance() {
 		}
 	case !n.isUsable():
 		if n.inFlightCount == 0 && (!n.log.IsEmpty() || !n.waiting.isEmpty() || len(n.recalls) > 0) {
-			n.mustRecover = true
+			n.log.RequireRecovery()
 			n.startStep((*inode).recoverSessions, nil)
 		}
 	case len(n.recalls) > 0:
@@ -186,7 +171,7 @@ func (n *inode) advance() {
 }
 
 func (n *inode) isUsable() bool {
-	return !n.mustRecover && !n.isInvalidated && !n.epoch.IsRevoked()
+	return !n.log.MustRecover() && !n.isInvalidated && !n.epoch.IsRevoked()
 }
 
 // startWaitingRequests returns the first request that cannot start, and its
@@ -291,7 +276,7 @@ func (n *inode) afterDrain(next step) step {
 
 // startSaving returns the step that makes the records durable, or sends the commands that do and returns nil.
 func (n *inode) startSaving() step {
-	if n.isLogMediated {
+	if n.log.IsMediated() {
 		return (*inode).saveMediatedLog
 	}
 	n.flush()

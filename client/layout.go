@@ -173,7 +173,7 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		return err
 	}
 	c.apply = func() {
-		if !n.mustRecover { // A held zeroing must use the extents, and so the links, that it was accepted with.
+		if !n.log.MustRecover() { // A held zeroing must use the extents, and so the links, that it was accepted with.
 			n.sendHeldRecords()
 		}
 		n.layoutStateID.Update(granted.StateID)

@@ -41,7 +41,7 @@ func (c *Client) removeSyncMarker(id base.FileID, owner string) error {
 // isOwnerInLog reports whether the log holds all unsynced writes of the Owner of f.
 func (f *File) isOwnerInLog() bool {
 	isOwner := func(writer *File) bool { return writer.owner == f.owner && writer.lossError == nil }
-	return slices.ContainsFunc(f.inode.writers, isOwner) && f.inode.isLogPersistent()
+	return slices.ContainsFunc(f.inode.writers, isOwner) && f.inode.log.IsPersistent()
 }
 
 // checkRetainedWrites implements OpenOptions.ResumeWrites.

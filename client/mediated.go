@@ -91,9 +91,9 @@ func (n *inode) writeThroughServer(file *File, writes []nfsclient.Write, options
 // startMediatedRead reads through the server, once the server can see the
 // retained writes that matter. Such reads run concurrently, and are not steps.
 func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarted bool) {
-	dependsOnLog := n.overlapsLog(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty()
+	dependsOnLog := n.log.Overlaps(request.remaining) || n.size > n.committedSize && !n.log.IsEmpty()
 	if dependsOnLog && !n.ignoresRejectedRecords(request.file) {
-		if n.rejection != nil {
+		if n.log.IsRejected() {
 			return (*inode).readOverRejectedRecords, false
 		}
 		return n.startSaving(), false

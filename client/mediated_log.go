@@ -42,8 +42,8 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
 	if n.log.IsEmpty() {
-		n.mediatedSaveTime = time.Now().Add(mediatedHoldFactor * n.client.config.HoldTimeout)
-	} else if !n.isLogMediated {
+		n.log.ScheduleSave(time.Now().Add(mediatedHoldFactor * n.client.config.HoldTimeout))
+	} else if !n.log.IsMediated() {
 		return n.startSaving(), false
 	}
 	for !request.remaining.IsEmpty() {
@@ -51,7 +51,8 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 		if err := n.appendRecord(request.file, retention.Record{Range: sectors, Data: request.getData(sectors)}); err != nil {
 			return n.afterDrain((*inode).mutateThroughServer), false
 		}
-		n.isLogMediated, request.remaining.Start = true, sectors.End
+		n.log.Mediate()
+		request.remaining.Start = sectors.End
 	}
 	n.complete(request, nil)
 	return nil, true
@@ -68,7 +69,7 @@ func (n *inode) listExtents(request *Request) error {
 
 // saveIfDue starts the attempt to save a mediated log that no request causes.
 func (n *inode) saveIfDue(now time.Time) {
-	if n.isLogMediated && now.After(n.mediatedSaveTime) && !n.isStepRunning && n.isUsable() {
+	if n.log.IsSaveDue(now) && !n.isStepRunning && n.isUsable() {
 		n.startStep((*inode).saveMediatedLog, nil)
 	}
 }
@@ -86,20 +87,19 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 	n.mutex.Lock()
 	switch {
 	case err == nil:
-		n.log.Release(n.log.End())
-		n.flushedEnd, n.sentEnd, n.isLogMediated = n.log.End(), n.log.End(), false
-		if n.rejection != nil {
-			n.rejection = nil
+		if n.log.IsRejected() {
 			n.invalidateAllExtents()
 		}
+		n.log.ReleaseMediated()
 	case isRejected:
-		isFirstRejection := n.rejection == nil
+		isFirstRejection := !n.log.IsRejected()
 		n.recordRejection(err)
 		if isFirstRejection { // The request may no longer need an empty log.
 			isRejected, err = false, nil
 		}
 	case !retry.IsTransient(err):
-		n.mustRecover, err = true, nil
+		n.log.RequireRecovery()
+		err = nil
 	}
 	n.mutex.Unlock()
 	if isRejected {
@@ -118,7 +118,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	}
 	err := n.writeRecordsThroughServer(file, n.log.All(), options)
 	if isServerRejection(err) { // A later record may replace the block that failed.
-		err = n.writeRecordsThroughServer(file, slices.Values(n.listLiveRecords(file)), options)
+		err = n.writeRecordsThroughServer(file, slices.Values(n.log.ListLiveRecords(file.isImage())), options)
 	}
 	if isServerRejection(err) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)

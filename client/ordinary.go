@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -28,7 +29,7 @@ var errOtherWriter = fmt.Errorf("%w: another host has had write access to its bl
 
 // replayOrdinaryLog saves the records through the server, or fails their requests.
 func (n *inode) replayOrdinaryLog(file *File) error {
-	if n.mustRegrant {
+	if n.log.MustRegrant() {
 		if err := n.regrantRecords(file); err != nil {
 			return err
 		}
@@ -37,7 +38,7 @@ func (n *inode) replayOrdinaryLog(file *File) error {
 	if !errors.Is(err, ErrWriteRejected) {
 		return err
 	}
-	if n.isLogPersistent() {
+	if n.log.IsPersistent() {
 		return errors.New(err.Error()) // Only an image keeps rejected records beside other requests.
 	}
 	var savedEnd base.FileOffset
@@ -47,8 +48,8 @@ func (n *inode) replayOrdinaryLog(file *File) error {
 			n.failMutations(record.Range, err)
 		} else if err != nil {
 			return err
-		} else if record.Data != nil {
-			savedEnd = max(savedEnd, record.Range.End-base.FileOffset(record.PaddingSize))
+		} else {
+			savedEnd = max(savedEnd, writeback.GetDataEnd(record))
 		}
 	}
 	n.mutex.Lock()
@@ -65,7 +66,7 @@ func (n *inode) regrantRecords(file *File) error {
 		switch {
 		case errors.Is(err, companion.ERR_RANGE_LOST):
 			err = n.dropLostBlocks()
-		case n.isLogPersistent():
+		case n.log.IsPersistent():
 			return err
 		case errors.Is(err, companion.ERR_NO_SPACE): // A grant past the size first zeroes what lies there, which a unit can reject.
 			err = n.dropBlocks(extentio.Map{{Range: blocks, State: base.NoneData}}, fmt.Errorf("%w: %w", ErrNoSpace, err))
@@ -84,7 +85,7 @@ func (n *inode) regrantRecords(file *File) error {
 // ask again for what it has got, because a recall that waits for the replay would block that.
 func (n *inode) regrantRuns(file *File) (failed base.FileRange, _ error) {
 	session := n.epoch.Server
-	for _, run := range n.listRecordRuns() {
+	for _, run := range n.log.ListRuns() {
 		if _, hasGap := n.regranted.FindGap(run.Range); !hasGap {
 			continue
 		}
@@ -97,17 +98,9 @@ func (n *inode) regrantRuns(file *File) (failed base.FileRange, _ error) {
 	return failed, nil
 }
 
-// listRecordRuns returns the runs of adjacent blocks that have records.
-func (n *inode) listRecordRuns() (runs extentio.Map) {
-	for record := range n.log.All() {
-		runs.Insert(base.Extent{Range: extentio.AlignOutward(record.Range, base.BlockSize), State: base.NoneData})
-	}
-	return runs
-}
-
 // dropLostBlocks drops the records in the blocks that another writer has had since the fence.
 func (n *inode) dropLostBlocks() (err error) {
-	session, runs := n.epoch.Server, n.listRecordRuns()
+	session, runs := n.epoch.Server, n.log.ListRuns()
 	var lost extentio.Map
 	var claimed base.FileRange // The first that ends after the blocks that have been examined.
 	for _, run := range runs {
@@ -128,25 +121,15 @@ func (n *inode) dropLostBlocks() (err error) {
 	if len(lost) == 0 { // The server has restored a claim since its refusal.
 		return retry.ErrTransient
 	}
-	if n.isLogPersistent() {
+	if n.log.IsPersistent() {
 		return n.dropBlocks(lost, fmt.Errorf("bytes %d to %d: %w", lost[0].Range.Start, lost[0].Range.End, companion.ERR_RANGE_LOST))
 	}
 	return n.dropBlocks(lost, errOtherWriter)
 }
 
-// dropBlocks removes blocks from the records. A full log cannot split a record, and drops all of it.
+// dropBlocks removes blocks from the records.
 func (n *inode) dropBlocks(blocks extentio.Map, cause error) error {
-	var kept, dropped []retention.Record
-	spareCount := retention.MaxRecordCount - int(n.log.End()-n.log.Start())
-	for record := range n.log.All() {
-		parts := appendRemainder(nil, record, blocks)
-		if len(parts) != 1 || parts[0].Range != record.Range {
-			dropped = append(dropped, record)
-		}
-		if spareCount++; len(parts) <= spareCount {
-			kept, spareCount = append(kept, parts...), spareCount-len(parts)
-		}
-	}
+	dropped, kept := n.log.ExcludeBlocks(blocks)
 	return n.dropRecords(dropped, kept, cause)
 }
 
@@ -155,17 +138,7 @@ func (n *inode) dropBlocks(blocks extentio.Map, cause error) error {
 func (n *inode) failMutations(fileRange base.FileRange, cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	queues := []*requestQueue{&n.waiting, &n.openBatch.syncs}
-	for _, b := range n.flushingBatches {
-		queues = append(queues, &b.syncs)
-	}
-	requests := slices.Clone(n.blocked)
-	for _, queue := range queues {
-		for request := queue.head; request != nil; request = request.next {
-			requests = append(requests, request)
-		}
-	}
-	for _, request := range requests {
+	for _, request := range slices.Concat(n.blocked, n.waiting.list(), n.log.ListWaiters()) {
 		if request.recordCount > 0 && request.err == nil && extentio.AlignOutward(request.getSubmittedRange(), base.SectorSize).Overlaps(fileRange) {
 			request.finish(cause)
 		}

@@ -34,7 +34,7 @@ type directRead struct {
 
 // startRead starts a read or a listing of regions.
 func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
-	if n.rejection != nil && !n.ignoresRejectedRecords(request.file) && n.overlapsLog(request.remaining) {
+	if n.log.IsRejected() && !n.ignoresRejectedRecords(request.file) && n.log.Overlaps(request.remaining) {
 		return (*inode).readOverRejectedRecords, false
 	}
 	required := getRequiredRange(request)
@@ -47,11 +47,13 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	if request.file.isImage() && !request.file.attachment.isCurrent {
 		return n.startRoleCheck(request)
 	}
-	if n.isLogMediated && n.rejection == nil {
+	if n.log.IsMediated() && !n.log.IsRejected() {
 		return n.startSaving(), false
 	}
-	read := popLast(&n.freeReads)
-	if read == nil {
+	var read *directRead
+	if last := len(n.freeReads) - 1; last >= 0 {
+		read, n.freeReads = n.freeReads[last], n.freeReads[:last]
+	} else {
 		read = &directRead{inode: n}
 		n.reads = append(n.reads, read)
 	}
@@ -118,8 +120,8 @@ func (r *directRead) addCommands() (hasOverlap bool) {
 	}
 	r.commands.AddRead(n.extents, sectors.Start, data)
 	n.client.counters.directReadBytes.Add(request.remaining.Length())
-	sequence, hasOverlap := n.findUnacknowledgedOverlap(sectors, n.log.End())
-	if hasOverlap && sequence >= n.sentEnd {
+	hasOverlap, mustSendHeld := n.log.PlanRead(sectors)
+	if mustSendHeld {
 		n.sendHeldRecords()
 	}
 	return hasOverlap
@@ -181,7 +183,7 @@ func (r *directRead) release() {
 func (n *inode) checkReadResult(err error) (isFinal bool) {
 	if err != nil && !scsi.IsRejection(err) {
 		n.epoch.CheckRevocation(err)
-		n.mustRecover = true
+		n.log.RequireRecovery()
 	}
-	return !n.mustRecover
+	return !n.log.MustRecover()
 }

@@ -72,7 +72,7 @@ func mayReplaySucceedLater(err error) bool {
 }
 
 func (n *inode) replayLog() error {
-	if !n.mustRegrant && !n.isLogMediated {
+	if !n.log.MustRegrant() && !n.log.IsMediated() {
 		err := n.replayDirectly()
 		switch {
 		case err == nil || retry.IsTransient(err):
@@ -83,7 +83,7 @@ func (n *inode) replayLog() error {
 		}
 		// A unit ends all its sessions before it is quarantined, so every command is settled. The server rejects the records.
 		n.mutex.Lock()
-		n.isLogMediated = true
+		n.log.Mediate()
 		n.invalidateAllExtents()
 		n.mutex.Unlock()
 	}
@@ -106,7 +106,8 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.links.Clear()
 	if n.epoch != current {
-		n.epoch, n.mustRegrant, n.regranted = current, !n.log.IsEmpty(), nil
+		n.epoch, n.regranted = current, nil
+		n.log.ChangeEpoch(!n.log.IsEmpty())
 		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
 		n.invalidateRoles()
 		n.prefetch.reset()
@@ -119,24 +120,13 @@ func (n *inode) adoptCurrentEpoch() error {
 func (n *inode) dropRecallsOfRejectedRecords() {
 	var dropped []nfsclient.Recall
 	n.mutex.Lock()
-	if n.rejection != nil {
+	if n.log.IsRejected() {
 		dropped, n.recalls = n.recalls, nil
 	}
 	n.mutex.Unlock()
 	for range dropped {
 		n.client.releaseInode(n)
 	}
-}
-
-// mergeBatches replaces all batches by an empty one, and returns their syncs and layout updates.
-func (n *inode) mergeBatches() (syncs requestQueue, update layoutUpdate) {
-	for _, b := range append(n.flushingBatches, n.openBatch) {
-		syncs.pushAll(&b.syncs)
-		update.absorb(&b.update)
-	}
-	n.flushingBatches, n.openBatch = nil, n.newBatch()
-	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
-	return syncs, update
 }
 
 func (n *inode) replayDirectly() error {
@@ -154,17 +144,12 @@ func (n *inode) replayDirectly() error {
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.mustRecover = false
+	n.log.EndRecovery()
 	if n.log.IsEmpty() {
 		return nil
 	}
 	n.client.counters.replayCount.Add(1)
-	sentEnd := n.sentEnd
-	syncs, update := n.mergeBatches()
-	n.openBatch.syncs, n.openBatch.update = syncs, update
-	if mutation.IsDisabled(mutation.ReplayUnsyncedWrites) {
-		n.sentEnd, n.openBatch.units = sentEnd, units
-	}
+	n.log.Rewind(units)
 	n.flush()
 	return nil
 }
@@ -190,7 +175,7 @@ func (n *inode) hasRecall() bool {
 
 func (n *inode) replayThroughServer() (err error) {
 	file := n.writers[0]
-	if file.isImage() || n.mustRegrant {
+	if file.isImage() || n.log.MustRegrant() {
 		err = file.open() // It also learns the kind of a recovered log's file.
 	}
 	if err == nil && file.isImage() {
@@ -218,10 +203,7 @@ func (n *inode) replayThroughServer() (err error) {
 
 // releaseAllRecords ends a recovery with an empty log, and completes the pending syncs with result.
 func (n *inode) releaseAllRecords(result error) {
-	n.log.Release(n.log.End())
-	syncs, _ := n.mergeBatches()
-	n.completeAll(&syncs, result)
-	n.mustRecover, n.mustRegrant, n.isLogMediated, n.rejection = false, false, false, nil
+	n.completeAll(n.log.ReleaseAll(), result)
 	if slices.ContainsFunc(n.writers, func(file *File) bool { return file.lossError != nil }) {
 		if err := n.closeLog(); err != nil { // Its label would tell a later process that their writes are saved.
 			n.client.config.Logger.Warn("cannot remove a retention log", "file", n.id, "error", err)
@@ -230,10 +212,11 @@ func (n *inode) releaseAllRecords(result error) {
 }
 
 // completeAll completes requests with result, except those that have failed, or whose File has lost writes.
-func (n *inode) completeAll(requests *requestQueue, result error) {
-	for request := requests.pop(); request != nil; request = requests.pop() {
+func (n *inode) completeAll(requests []*Request, result error) {
+	for _, request := range requests {
 		n.complete(request, cmp.Or(request.file.lossError, request.err, result))
 	}
+	clear(requests) // A batch keeps the slice.
 }
 
 // dropRetainedWrites ends a recovery in which no record can be saved.
@@ -250,7 +233,7 @@ func (n *inode) dropRetainedWrites(cause error) error {
 
 // dropRecords leaves only kept in the log, and reports dropped to those who have written it. Its error is transient.
 func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) (err error) {
-	if n.writers[0].isImage() || n.isLogPersistent() {
+	if n.writers[0].isImage() || n.log.IsPersistent() {
 		err = n.failWriters(dropped, cause)
 	} else {
 		for _, record := range dropped {
@@ -260,13 +243,12 @@ func (n *inode) dropRecords(dropped, kept []retention.Record, cause error) (err 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err == nil {
-		err = n.rewriteLog(kept)
+		err = n.log.Rewrite(kept)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", retry.ErrTransient, err)
 	}
-	n.size = n.committedSize
-	n.extendSizeToRecords()
+	n.size = max(n.committedSize, n.log.GetDataEnd())
 	return nil
 }
 
@@ -300,8 +282,8 @@ func (n *inode) abandonRequests(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	cause = errors.Join(cause, n.closeLog())
-	syncs, _ := n.mergeBatches()
-	n.completeAll(&syncs, cause)
-	n.completeAll(&n.waiting, cause)
-	n.recalls, n.isLogMediated, n.rejection = nil, false, nil
+	n.completeAll(n.log.DropBatches(), cause)
+	n.completeAll(n.waiting.popAll(), cause)
+	n.recalls = nil
+	n.log.ResetRoute()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -15,7 +16,7 @@ import (
 // A unit can reject a completed write to an image: its disk is full, or the
 // write covers part of a corrupt block. Repeating it would hang the file. Dropping
 // it would let a repeated sync succeed without it. So the records stay in the log,
-// which becomes a mediated one, and inode.rejection is set. Until the server has saved them:
+// which becomes a mediated one, and IsRejected holds. Until the server has saved them:
 //
 //   - A sync tries them again, and fails with the rejection.
 //   - A mutation goes through the server at once, so it gets its own result and
@@ -39,12 +40,8 @@ const (
 func (n *inode) mediateRejectedLog() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	failure := n.openBatch.failure
-	for _, b := range n.flushingBatches {
-		failure = max(failure, b.failure)
-	}
-	if failure == failureRejected || n.rejection != nil {
-		n.isLogMediated = true
+	if n.log.GetFailure() == writeback.FailureRejected || n.log.IsRejected() {
+		n.log.Mediate()
 		n.invalidateAllExtents()
 	}
 }
@@ -60,36 +57,28 @@ func (n *inode) invalidateAllExtents() {
 func (n *inode) keepRejectedRecords(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	syncs, _ := n.mergeBatches()
-	n.completeAll(&syncs, cause)
-	n.mustRecover, n.mustRegrant = false, false
-	n.extendSizeToRecords() // After a restart, nothing else knows how far they extend the file.
+	n.completeAll(n.log.DropBatches(), cause)
+	n.log.EndRecovery()
+	n.size = max(n.size, n.log.GetDataEnd()) // After a restart, nothing else knows how far they extend the file.
 	n.recordRejection(cause)
 }
 
-func (n *inode) extendSizeToRecords() {
-	for record := range n.log.All() {
-		if record.Data != nil {
-			n.size = max(n.size, record.Range.End-base.FileOffset(record.PaddingSize))
-		}
-	}
-}
-
 func (n *inode) recordRejection(cause error) {
-	if n.rejection == nil {
+	if !n.log.IsRejected() {
 		n.client.config.Logger.Warn("keeping unsynced writes that cannot be saved yet", "file", n.writers[0].name, "cause", cause)
 	}
-	n.rejection, n.isLogMediated, n.mediatedSaveTime = cause, true, time.Now().Add(rejectionRetryInterval)
+	retryInterval := rejectionRetryInterval
 	if errors.Is(cause, errReplayDeferred) {
-		n.mediatedSaveTime = time.Now().Add(deferralRetryInterval)
+		retryInterval = deferralRetryInterval
 	}
+	n.log.Reject(cause, time.Now().Add(retryInterval))
 	n.invalidateAllExtents()
 }
 
 // resolveRejection ends the step that tried to save the log for request, or for a recall if that is nil.
 func (n *inode) resolveRejection(request *Request) error {
 	n.mutex.Lock()
-	cause, hasRecall, isReading := n.rejection, len(n.recalls) > 0, n.inFlightCount > 0
+	cause, hasRecall, isReading := n.log.GetRejection(), len(n.recalls) > 0, n.inFlightCount > 0
 	n.mutex.Unlock()
 	switch {
 	case request == nil && !hasRecall:
@@ -112,15 +101,10 @@ func (n *inode) resolveRejection(request *Request) error {
 	}
 }
 
-func (n *inode) overlapsLog(fileRange base.FileRange) bool {
-	_, hasOverlap := n.log.FindOverlap(fileRange, n.log.Start(), n.log.End())
-	return hasOverlap
-}
-
 // planImmediateMutation returns the step for a mutation while the log has rejected records.
 func (n *inode) planImmediateMutation(request *Request) step {
 	isAligned := extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	conflictsWithLog := request.Operation != OperationAllocate && !isAligned && n.overlapsLog(request.remaining)
+	conflictsWithLog := request.Operation != OperationAllocate && !isAligned && n.log.Overlaps(request.remaining)
 	switch {
 	case n.ignoresRejectedRecords(request.file) && n.writers[0].isDraining && n.holder != request.file:
 		if n.inFlightCount > 0 {
@@ -147,53 +131,28 @@ func (n *inode) mutateImmediately(request *Request) error {
 	if err != nil { // The next attempt skips these.
 		superseded = slices.Collect(request.saved.Clip(sent))
 	}
-	replacesRecord := func(extent base.Extent) bool { return n.overlapsLog(extent.Range) }
+	replacesRecord := func(extent base.Extent) bool { return n.log.Overlaps(extent.Range) }
 	if request.Operation == OperationAllocate || !slices.ContainsFunc(superseded, replacesRecord) {
 		return err
 	}
 	var records []retention.Record
-	for _, record := range n.listLiveRecords(request.file) {
-		records = appendRemainder(records, record, superseded)
+	for _, record := range n.log.ListLiveRecords(request.file.isImage()) {
+		records = writeback.AppendRemainder(records, record, superseded)
 	}
-	if err := n.rewriteLog(records); err != nil {
+	if err := n.log.Rewrite(records); err != nil {
 		// The old records would replace the mutation, so it must not count as completed.
 		request.remaining, request.saved, request.isFinished = sent, nil, false
-		return errors.Join(n.rejection, err)
+		return errors.Join(n.log.GetRejection(), err)
 	}
 	if n.log.IsEmpty() {
-		n.rejection, n.isLogMediated = nil, false
+		n.log.ResetRoute()
 	}
 	return err
 }
 
-// listLiveRecords returns the records in order, without the whole blocks that later ones replace.
-// A zeroing replaces nothing in an ordinary file, whose size an earlier record may extend.
-func (n *inode) listLiveRecords(file *File) (records []retention.Record) {
-	var superseded extentio.Map
-	for _, record := range slices.Backward(slices.Collect(n.log.All())) {
-		records = appendRemainder(records, record, superseded)
-		if blocks := extentio.AlignInward(record.Range, base.BlockSize); !blocks.IsEmpty() && (record.Data != nil || file.isImage()) {
-			superseded.Insert(base.Extent{Range: blocks, State: base.NoneData})
-		}
-	}
-	slices.Reverse(records)
-	return records
-}
-
-// appendRemainder appends the parts of record that lie outside superseded.
-func appendRemainder(records []retention.Record, record retention.Record, superseded extentio.Map) []retention.Record {
-	for remaining := record.Range; ; {
-		gap, hasGap := superseded.FindGap(remaining)
-		if !hasGap {
-			return records
-		}
-		records, remaining.Start = append(records, record.Clip(gap)), gap.End
-	}
-}
-
 // ignoresRejectedRecords reports whether the log has rejected records that belong to another File of the image.
 func (n *inode) ignoresRejectedRecords(file *File) bool {
-	return n.rejection != nil && n.writers[0] != file
+	return n.log.IsRejected() && n.writers[0] != file
 }
 
 // readOverRejectedRecords is the step for a read or a listing that depends on the rejected records.
@@ -212,7 +171,7 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 	switch {
 	case err != nil:
 	case !file.hasRole(companion.ROLE_HOLDER) && !file.hasRole(companion.ROLE_CANDIDATE):
-		n.mustRecover = true
+		n.log.RequireRecovery()
 	default:
 		request.finish(nil)
 	}
@@ -221,16 +180,7 @@ func (n *inode) readOverRejectedRecords(request *Request) (err error) {
 
 // overlayRecords fills a read from the records. Only the rest is read through the server, since the blocks under them may be corrupt.
 func (n *inode) overlayRecords(request *Request) error {
-	var retained extentio.Map
-	for record := range n.log.All() {
-		if record.Range.Overlaps(request.remaining) {
-			part := record.Clip(request.remaining)
-			target := request.getData(part.Range)
-			clear(target[copy(target, part.Data):])
-			retained.Insert(base.Extent{Range: part.Range, State: base.NoneData})
-		}
-	}
-	for _, gap := range appendRemainder(nil, retention.Record{Range: request.remaining, Data: request.getData(request.remaining)}, retained) {
+	for _, gap := range n.log.Overlay(request.remaining, request.getData(request.remaining)) {
 		byteCount, err := n.epoch.Server.Read(n.client.lifetime, n.id, request.file.stateID, gap.Range.Start, gap.Data)
 		if err != nil {
 			return err

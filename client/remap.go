@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -11,7 +9,7 @@ import (
 // startRemapping starts a discard or an allocation, which changes extents in the server.
 // In an image it is a call, for which only its own blocks are drained (safety rule 6).
 func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted bool) {
-	if !n.isImageTaken() || n.isLogMediated {
+	if !n.isImageTaken() || n.log.IsMediated() {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
 	if len(n.recalls) > 0 {
@@ -41,15 +39,11 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 
 // startDraining reports whether no record, layout commit or read uses blocks. Otherwise it sends the flush that they need.
 func (n *inode) startDraining(request *Request, blocks base.FileRange) (isDrained bool) {
-	sequence, hasRecord := n.log.FindOverlap(blocks, n.log.Start(), n.log.End())
-	updatesBlocks := func(b *batch) bool {
-		return slices.ContainsFunc(b.update.extents, func(extent base.Extent) bool { return extent.Range.Overlaps(blocks) })
-	}
-	if hasRecord && sequence >= n.flushedEnd || updatesBlocks(n.openBatch) {
+	isDrained, mustFlush := n.log.PlanDrain(blocks)
+	if mustFlush {
 		n.flush()
-		return false
 	}
-	return !hasRecord && !slices.ContainsFunc(n.flushingBatches, updatesBlocks) && !n.isReading(request, blocks)
+	return isDrained && !n.isReading(request, blocks)
 }
 
 // waitUntilClosed returns at once if channel is nil.

@@ -209,6 +209,21 @@ func (q *requestQueue) pushAll(other *requestQueue) {
 	q.tail, *other = other.tail, requestQueue{}
 }
 
+// list returns the requests in order.
+func (q *requestQueue) list() (requests []*Request) {
+	for request := q.head; request != nil; request = request.next {
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+// popAll is list that empties q.
+func (q *requestQueue) popAll() []*Request {
+	requests := q.list()
+	*q = requestQueue{}
+	return requests
+}
+
 // pop removes and returns the first request, or nil.
 func (q *requestQueue) pop() *Request {
 	request := q.head

@@ -89,7 +89,7 @@ func (n *inode) closeLog() error {
 			n.client.createSyncMarker(n.id, file.owner)
 		}
 	}
-	n.writers, n.flushedEnd, n.sentEnd, n.acknowledgedEnd = nil, 0, 0, 0
+	n.writers = nil
 	return n.log.Close()
 }
 
@@ -111,7 +111,8 @@ func (n *inode) setWriters(writers []*File) error {
 	if err != nil {
 		return err
 	}
-	n.log, n.writers = log, writers
+	n.log.Open(log)
+	n.writers = writers
 	if label != nil {
 		if err := n.client.removeSyncMarker(n.id, writers[0].owner); err != nil {
 			return errors.Join(err, n.closeLog())
@@ -123,23 +124,11 @@ func (n *inode) setWriters(writers []*File) error {
 	return nil
 }
 
-// isLogPersistent reports whether the log, which must exist, has a label for a later process.
-func (n *inode) isLogPersistent() bool { return len(n.log.Label()) > 0 }
-
 // appendRecord appends a record of file, which is a writer.
 func (n *inode) appendRecord(file *File, record retention.Record) error {
 	record.Writer = uint16(slices.Index(n.writers, file) + 1)
 	n.rollback.forgetRange(record.Range)
 	return n.log.Append(record)
-}
-
-// rewriteLog replaces the records of a log that has no command in flight.
-func (n *inode) rewriteLog(records []retention.Record) error {
-	if err := n.log.Rewrite(records); err != nil {
-		return fmt.Errorf("rewrite the retention log: %w", err)
-	}
-	n.flushedEnd, n.sentEnd, n.acknowledgedEnd = n.log.Start(), n.log.Start(), 0
-	return nil
 }
 
 // recoveredLog is a log with records that an earlier process has left.
@@ -188,7 +177,9 @@ func (c *Client) resumeRetainedWrites(logs []recoveredLog) {
 		}
 		n := files[0].inode
 		n.mutex.Lock()
-		n.log, n.writers, n.mustRecover, n.mustRegrant = log, files, true, true
+		n.log.Open(log)
+		n.log.ChangeEpoch(true)
+		n.writers = files
 		for _, file := range files {
 			file.isOnlyForReplay = true
 		}

@@ -17,13 +17,13 @@ import (
 // startSyncRequest starts an OperationSync.
 func (n *inode) startSyncRequest(request *Request) (prerequisite step, isStarted bool) {
 	file := request.file
-	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.isLogMediated || n.openBatch.changesStorage) {
+	if !file.isImage() || file.writeRefusal != nil || file.isWriter && (n.log.IsMediated() || n.log.ChangesStorage()) {
 		request.isConfirmed = true
 	}
 	switch {
-	case request.isConfirmed && n.rejection != nil && !slices.Contains(n.writers, file):
+	case request.isConfirmed && n.log.IsRejected() && !slices.Contains(n.writers, file):
 		n.complete(request, nil)
-	case request.isConfirmed && n.isLogMediated:
+	case request.isConfirmed && n.log.IsMediated():
 		return (*inode).saveMediatedLog, false
 	case request.isConfirmed:
 		n.startSync(request)

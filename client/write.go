@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
+	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -13,22 +14,16 @@ import (
 )
 
 const (
-	// maxHeldSize is the amount of data at which waiting for a sync no longer saves a socket write.
-	maxHeldSize = 256 << 10
-	// flushesPerLog is the number of flushes that are under way when a log fills without a sync.
-	flushesPerLog = 4
 	// maxZeroingRecordSize bounds the commands that one record turns into.
 	maxZeroingRecordSize = 64 << 20
 
 	minTickInterval = 10 * time.Millisecond
-	// logShrinkTimeout is how long a log stays unused before it releases its memory.
-	logShrinkTimeout = 10 * time.Second
 )
 
 // startMutation appends as much of a write, discard or zeroing to the log as it can.
 func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bool) {
 	n.undoOutdatedWidening(request)
-	if n.rejection != nil {
+	if n.log.IsRejected() {
 		return n.planImmediateMutation(request), false
 	}
 	if !n.canModify(request.file) {
@@ -60,7 +55,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			}
 			return n.prepareDirectIO(request)
 		}
-		if n.isLogMediated {
+		if n.log.IsMediated() {
 			return n.startSaving(), false
 		}
 		sectors := getNextRecordRange(request, extent)
@@ -111,25 +106,20 @@ func (n *inode) retain(file *File, record retention.Record, extent base.Extent) 
 		n.flush()
 		return err
 	}
-	n.openBatch.changesStorage = n.openBatch.changesStorage || extent.State != base.NoneData
-	if record.Data != nil {
-		if extent.State == base.InvalidData {
-			// The extent was zeroed before its grant, so all of it is valid from its first write.
-			extent.State = base.ReadWriteData
-			n.extents.Insert(extent)
-			n.openBatch.update.extents.Insert(extent)
-		}
-		if end := record.Range.End - base.FileOffset(record.PaddingSize); end > n.committedSize {
-			n.size = max(n.size, end)
-			n.openBatch.update.size = max(n.openBatch.update.size, end)
-		}
+	if record.Data != nil && extent.State == base.InvalidData {
+		// The extent was zeroed before its grant, so all of it is valid from its first write.
+		extent.State = base.ReadWriteData
+		n.extents.Insert(extent)
+		n.log.AddWrittenExtent(extent)
 	}
-	n.heldSize += len(record.Data)
-	n.unflushedSize += len(record.Data)
-	if n.unflushedSize >= n.client.config.MaxRetainedBytes/flushesPerLog ||
-		n.log.End()-n.flushedEnd >= retention.MaxRecordCount/flushesPerLog {
+	if end := writeback.GetDataEnd(record); end > n.committedSize {
+		n.size = max(n.size, end)
+		n.log.ExtendFile(end)
+	}
+	switch n.log.Hold(len(record.Data), extent) {
+	case writeback.ActionFlush:
 		n.flush()
-	} else if n.heldSize >= maxHeldSize {
+	case writeback.ActionSend:
 		n.sendHeldRecords()
 	}
 	return nil
@@ -170,7 +160,7 @@ func (n *inode) patchSector(request *Request) error {
 // readSector reads, for a step, one sector as all retained writes leave it.
 func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 	n.mutex.Lock()
-	if !n.mustRecover {
+	if !n.log.MustRecover() {
 		n.sendHeldRecords()
 		n.links.Send(n.inFlightCount > 0)
 	}
@@ -188,21 +178,17 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 func (n *inode) handleTick(now time.Time) {
 	n.mutex.Lock()
 	n.startVerifyingSavedWrites()
-	if n.isLogMediated {
+	if n.log.IsMediated() {
 		n.saveIfDue(now)
-	} else if n.sentEnd < n.logEndAtLastTick && !n.mustRecover {
+	} else if n.log.IsHoldExpired() && !n.log.MustRecover() {
 		n.sendHeldRecords()
 		n.links.Send(n.inFlightCount > 0)
 	}
-	if n.logEndAtLastTick != n.log.End() {
-		n.logEndAtLastTick, n.lastActiveTick = n.log.End(), now
-	} else if now.Sub(n.lastActiveTick) > logShrinkTimeout {
-		if err := n.log.Shrink(); err != nil {
-			n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
-		}
+	if err := n.log.Tick(now); err != nil {
+		n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
 	}
 	// A deallocation first drains the log, which must not make overwrites wait for a server.
-	if n.discards.checkTimeout(now, !n.isLogMediated && !n.hasLayoutUpdate() && !n.isDeallocating()) {
+	if n.discards.checkTimeout(now, !n.log.IsMediated() && !n.log.NeedsCommit() && !n.isDeallocating()) {
 		n.advanceAndUnlock()
 	} else {
 		n.mutex.Unlock()

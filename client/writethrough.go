@@ -19,7 +19,7 @@ func (f *File) isWriteThrough() bool { return !f.isImage() || f.attachment.isWri
 // mustSaveRetainedPart reports whether a write-through mutation may have records that no flush will save.
 // It can neither continue nor complete before the server has saved them.
 func (n *inode) mustSaveRetainedPart(request *Request) bool {
-	return request.recordCount > 0 && n.isLogMediated && request.file.isWriteThrough()
+	return request.recordCount > 0 && n.log.IsMediated() && request.file.isWriteThrough()
 }
 
 // acknowledgeMutation completes a mutation that is wholly in the log, or makes it wait for the next flush.
@@ -27,16 +27,16 @@ func (n *inode) acknowledgeMutation(request *Request) {
 	switch {
 	case !request.file.isWriteThrough() || n.log.IsEmpty() || request.recordCount == 0:
 		n.complete(request, nil)
-	case n.flushedEnd == n.log.End():
+	case n.log.IsFlushSent():
 		n.startSync(request)
 	default:
-		n.openBatch.syncs.push(request)
+		n.log.WaitForNextFlush(request)
 	}
 }
 
 // flushUnacknowledgedMutations sends one flush for the mutations that acknowledgeMutation has made wait.
 func (n *inode) flushUnacknowledgedMutations() {
-	if !n.openBatch.syncs.isEmpty() {
+	if n.log.IsFlushAwaited() {
 		n.flush()
 	}
 }
