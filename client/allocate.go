@@ -1,9 +1,5 @@
 package client
 
-import (
-	"github.com/fencefs/fencefs/internal/base"
-)
-
 // startAllocation sends an allocation through the server, unless the range is known to have storage.
 func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted bool) {
 	if n.log.IsRejected() {
@@ -13,13 +9,8 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 		return n.afterDrain((*inode).addWriter), false
 	}
 	request.file.run.include(request) // It ends a run of discards, which would free this range again.
-	n.discards.recordUse(request.remaining)
-	_, needsStorage := n.extents.FindGap(request.remaining)
-	needsStorage = needsStorage || n.log.NeedsCommit() // An extent that is cached as written may be uncommitted.
-	for extent := range n.extents.Clip(request.remaining) {
-		needsStorage = needsStorage || extent.State != base.ReadWriteData
-	}
-	if needsStorage {
+	n.discards.RecordUse(request.remaining)
+	if !n.cache.IsWritten(request.remaining) || n.log.NeedsCommit() { // An extent that is cached as written may be uncommitted.
 		return n.startRemapping(request)
 	}
 	n.complete(request, nil)

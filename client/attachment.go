@@ -158,7 +158,7 @@ func (n *inode) checkRole(request *Request) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	file.attachment.role = result.Role
-	file.attachment.isCurrent = n.isImageTaken() || !n.layoutStateID.IsZero()
+	file.attachment.isCurrent = n.isImageTaken() || !n.cache.StateID.IsZero()
 	return nil
 }
 

@@ -24,9 +24,9 @@ func (n *inode) startSync(request *Request) {
 	}
 }
 
-func (n *inode) sendHeldRecords() { n.enqueueRecords(n.log.TakeHeldCommands(n.extents)) }
+func (n *inode) sendHeldRecords() { n.enqueueRecords(n.log.TakeHeldCommands(n.cache.Extents)) }
 
-func (n *inode) flush() { n.enqueueRecords(n.log.TakeFlushCommands(n.extents)) }
+func (n *inode) flush() { n.enqueueRecords(n.log.TakeFlushCommands(n.cache.Extents)) }
 
 func (n *inode) enqueueRecords(commands []*extentio.Command, dataSize int) {
 	n.links.Enqueue(commands)
@@ -59,7 +59,7 @@ func (n *inode) countCompletionAndUnlock(b *batch) {
 	for oldest := n.log.GetFlushedBatch(); oldest != nil; oldest = n.log.GetFlushedBatch() {
 		if oldest.NeedsCommit() {
 			n.inFlightCount++
-			go n.commitBatch(oldest, n.log.StartCommit(), n.epoch, n.layoutStateID)
+			go n.commitBatch(oldest, n.log.StartCommit(), n.epoch, n.cache.StateID)
 		} else {
 			n.recordSavedWrites(oldest.End())
 			n.completeAll(n.log.Retire(), nil)

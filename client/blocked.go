@@ -36,16 +36,16 @@ func (n *inode) requeueBlockedRequests() {
 // A unit or the server may reorder the two, and the read may have to be repeated.
 func (n *inode) mustFollowRead(request *Request) bool {
 	if request.Operation == operationTruncate {
-		return n.isReading(request, base.WholeFile())
+		return n.reads.conflictsWith(request, base.WholeFile())
 	}
 	if !request.isMutation() {
 		return false
 	}
 	changed := extentio.AlignOutward(request.remaining, base.BlockSize)
-	if len(n.mediatedReads) > 0 && n.mayGrowFile(request) { // The server ends such a read at the size that it finds.
+	if len(n.reads.mediated) > 0 && n.mayGrowFile(request) { // The server ends such a read at the size that it finds.
 		changed.Start = 0
 	}
-	return n.isReading(request, changed)
+	return n.reads.conflictsWith(request, changed)
 }
 
 // mayGrowFile trusts the known size only under a layout, which a truncation recalls.
@@ -53,7 +53,7 @@ func (n *inode) mayGrowFile(request *Request) bool {
 	if request.Operation != OperationWrite || request.file.isImage() || request.remaining.IsEmpty() {
 		return false
 	}
-	_, isCached := n.extents.Find(request.remaining.End - 1)
+	_, isCached := n.cache.Extents.Find(request.remaining.End - 1)
 	return !isCached || request.remaining.End > n.committedSize
 }
 
@@ -61,18 +61,6 @@ func (n *inode) mayGrowFile(request *Request) bool {
 // Like one on another host, it may return newer data, and must not stop the holder during an outage.
 func (r *Request) mayPassRead(earlier *Request) bool {
 	return r.file.isImage() && earlier.file != r.file && !earlier.isMutation()
-}
-
-// isReading reports whether a read of some of fileRange that request has to follow is in flight.
-func (n *inode) isReading(request *Request, fileRange base.FileRange) bool {
-	for read, readRange := range n.mediatedReads {
-		if readRange.Overlaps(fileRange) && !request.mayPassRead(read) {
-			return true
-		}
-	}
-	return len(n.reads) > len(n.freeReads) && slices.ContainsFunc(n.reads, func(read *directRead) bool {
-		return read.request != nil && read.request.remaining.Overlaps(fileRange)
-	})
 }
 
 // repeatRead puts a read that has failed ahead of all other requests. It has started, so no earlier one conflicts with it.

@@ -50,12 +50,46 @@ const (
 	callApplied
 )
 
+// callSet is the calls of an inode.
+type callSet struct {
+	pending     []*call // Not applied yet.
+	hasReturned bool    // One of them is in callReturned.
+	delay       retry.Backoff
+}
+
+// add marks as stale in c what the other calls change.
+func (s *callSet) add(c *call) {
+	for _, other := range s.pending {
+		if !other.mutated.IsEmpty() {
+			c.stale = append(c.stale, other.mutated)
+		}
+	}
+	c.returned = make(chan struct{})
+	s.pending = append(s.pending, c)
+}
+
+// findFetch returns the call whose reply is expected to have offset, or nil.
+func (s *callSet) findFetch(offset base.FileOffset) *call {
+	for _, c := range s.pending {
+		if c.expected.Overlaps(base.NewRange(offset, 1)) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *callSet) markStale(fileRange base.FileRange) {
+	for _, c := range s.pending {
+		c.stale = append(c.stale, fileRange)
+	}
+}
+
 // blockOnCall starts c for request, unless too many calls run, and blocks request.
 func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isStarted bool) {
 	if n.mayStartCall(c) {
 		request.call, request.ownsCall = c, true
 		n.addCall(c)
-		go n.runCall(c, n.epoch, n.callDelay)
+		go n.runCall(c, n.epoch, n.calls.delay)
 	}
 	return n.block(request)
 }
@@ -63,10 +97,10 @@ func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isSta
 // mayStartCall is false only while the inode has another call, whose result makes the blocked requests try again.
 func (n *inode) mayStartCall(c *call) bool {
 	concernsExtents := !c.expected.IsEmpty() || !c.mutated.IsEmpty() // A login may need no server.
-	if len(n.calls) > 0 && concernsExtents && n.client.runningCallCount.Load() >= maxClientCallCount {
+	if len(n.calls.pending) > 0 && concernsExtents && n.client.runningCallCount.Load() >= maxClientCallCount {
 		return false
 	}
-	return len(n.calls) < maxCallCount
+	return len(n.calls.pending) < maxCallCount
 }
 
 // blockOnAttempt is blockOnCall for work that a step repeats unless it succeeds. apply gets any result that is not transient.
@@ -85,13 +119,7 @@ func (n *inode) blockOnAttempt(request *Request, attempt func() error, apply fun
 }
 
 func (n *inode) addCall(c *call) {
-	for _, other := range n.calls {
-		if !other.mutated.IsEmpty() {
-			c.stale = append(c.stale, other.mutated)
-		}
-	}
-	c.returned = make(chan struct{})
-	n.calls = append(n.calls, c)
+	n.calls.add(c)
 	n.client.runningCallCount.Add(1)
 }
 
@@ -108,7 +136,7 @@ func (n *inode) runCall(c *call, e *session.Epoch, delay retry.Backoff) {
 	}
 
 	n.mutex.Lock()
-	c.state, c.err, n.callDelay, n.hasReturnedCall = callReturned, err, delay, true
+	c.state, c.err, n.calls.delay, n.calls.hasReturned = callReturned, err, delay, true
 	close(c.returned)
 	n.advanceAndUnlock()
 }
@@ -119,7 +147,7 @@ func mustRepeatCall(err error) bool {
 }
 
 func (n *inode) applyReturnedCalls() {
-	for _, c := range n.calls {
+	for _, c := range n.calls.pending {
 		if c.state != callReturned {
 			continue
 		}
@@ -128,13 +156,13 @@ func (n *inode) applyReturnedCalls() {
 			c.apply()
 		}
 	}
-	n.calls = slices.DeleteFunc(n.calls, func(c *call) bool { return c.state == callApplied })
-	n.hasReturnedCall, n.mustRetryBlocked = false, true
+	n.calls.pending = slices.DeleteFunc(n.calls.pending, func(c *call) bool { return c.state == callApplied })
+	n.calls.hasReturned, n.mustRetryBlocked = false, true
 }
 
 // waitForCalls is called by a step, during which no call starts.
 func (n *inode) waitForCalls() {
-	for _, c := range n.calls {
+	for _, c := range n.calls.pending {
 		<-c.returned
 	}
 	n.mutex.Lock()
@@ -144,12 +172,9 @@ func (n *inode) waitForCalls() {
 
 // invalidateExtents removes fileRange from the cache, and from the replies that are on their way.
 func (n *inode) invalidateExtents(fileRange base.FileRange) {
-	n.extents.Remove(fileRange)
-	n.invalidationCount++
+	n.cache.Invalidate(fileRange)
 	n.rollback.forgetRange(fileRange)
-	for _, c := range n.calls {
-		c.stale = append(c.stale, fileRange)
-	}
+	n.calls.markStale(fileRange)
 }
 
 // resumeRequest takes the result of the applied call of request. It returns the step that handles a failed fetch, or nil.

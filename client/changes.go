@@ -55,7 +55,7 @@ func (f *File) ListChanges(ctx context.Context, older *File, offset, length int6
 func (n *inode) getLayoutVersion() layoutVersion {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return layoutVersion{n.epoch, n.invalidationCount}
+	return layoutVersion{n.epoch, n.cache.GetVersion()}
 }
 
 // listExtents describes a prefix of the range. Beyond the end of f, and if f is nil, that is one hole.
@@ -72,8 +72,8 @@ func (f *File) listExtents(ctx context.Context, offset, length int64) (result li
 	n := f.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if _, hasGap := n.extents.FindGap(listed); !hasGap {
-		result.extents = slices.Collect(n.extents.Clip(listed))
+	if n.cache.Covers(listed) {
+		result.extents = slices.Collect(n.cache.Extents.Clip(listed))
 	}
 	return result, nil
 }

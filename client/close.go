@@ -95,7 +95,7 @@ func (n *inode) closeFile(request *Request) error {
 	n.mutex.Unlock()
 	// The layouts stay only for another File's writes.
 	if len(n.writers) == 0 || slices.Contains(n.writers, file) {
-		for len(n.discards.deferred) > 0 {
+		for n.discards.HasDeferred() {
 			_ = n.freeDeferredRanges(nil)
 		}
 		if err := n.returnAllLayouts(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/retention"
@@ -28,16 +29,15 @@ func IsMapCached(file *File) bool {
 	n := file.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
-	return !hasGap
+	return n.cache.Covers(base.FileRange{End: n.size})
 }
 
 // ExpireDeferredDiscards makes the deferred discards of file due, and reports whether there are any.
 func ExpireDeferredDiscards(file *File) bool {
 	file.inode.mutex.Lock()
 	defer file.inode.mutex.Unlock()
-	file.inode.discards.reuseCount = 0
-	return len(file.inode.discards.deferred) > 0
+	file.inode.discards.CheckTimeout(time.Now().Add(time.Hour), false)
+	return file.inode.discards.HasDeferred()
 }
 
 // HasRejectedWrites reports whether a unit has rejected retained writes of file.
@@ -95,7 +95,7 @@ func FreeAsDeferredRange(file *File, size base.FileOffset) {
 	for isStarted := false; !isStarted; runtime.Gosched() {
 		n.mutex.Lock()
 		if isStarted = !n.isStepRunning; isStarted {
-			n.discards.deferred.Insert(base.Extent{Range: base.FileRange{End: size}, State: base.NoneData})
+			n.discards.Defer(base.FileRange{End: size})
 			n.startStep(func(*inode, *Request) error {
 				defer close(done)
 				return n.freeDeferredRanges(nil)

@@ -5,16 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
 // inode is the I/O state of one file. Layouts are granted to a client and not
-// to an open, so all Files of one file share it.
+// to an open, so all Files of one file share it. It orders their requests, and does the I/O
+// for three cores: the writeback.Log, the layout.Cache and the session.Links.
 //
 // It is a state machine without a goroutine of its own. Each event (a Submit,
 // a SCSI completion, a recall) takes the mutex, changes the state, and calls
@@ -38,56 +39,48 @@ type inode struct {
 	// read without it the fields that only steps change.
 	mutex sync.Mutex
 
-	waiting         requestQueue // Not started yet.
-	completed       requestQueue // OnComplete not called yet.
-	isDelivering    bool
-	isStepRunning   bool
+	files           []*File
 	isClientClosing bool
 	// isInvalidated is set permanently when the cluster is restored: see history.go.
 	isInvalidated bool
-	// invalidationCount counts the removals from extents: see layoutVersion.
-	invalidationCount uint64
-	// inFlightCount counts SCSI commands and layout commits.
-	inFlightCount int
-	recalls       []nfsclient.Recall
 
-	calls            []*call    // Not applied yet.
-	blocked          []*Request // In the order of submission, before those in waiting.
-	hasReturnedCall  bool
-	mustRetryBlocked bool // The next event may let a blocked request start.
-	prefetch         prefetch
-
-	// Layouts and sessions, all of which belong to epoch.
-	epoch         *session.Epoch
-	extents       extentio.Map
-	links         session.Links
-	rollback      rollbackDetector
-	holder        *File // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
-	layoutStateID nfsclient.StateID
-	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
-
-	size          base.FileOffset // Includes unsynced writes.
-	committedSize base.FileOffset // Last known at the server.
-
-	// log has the unsynced writes, and the state of their recovery.
-	log writeback.Log[*Request]
-	// writers are the Files that may have records in the log. An image has at most one.
-	writers   []*File
-	regranted extentio.Map // The ranges of the records that are held again, while log.MustRegrant.
-
+	// Requests.
+	waiting          requestQueue // Not started yet.
+	blocked          []*Request   // In the order of submission, before those in waiting.
+	mustRetryBlocked bool         // The next event may let a blocked request start.
+	completed        requestQueue // OnComplete not called yet.
+	isDelivering     bool
 	// lastStarted is the newest incomplete request with a Progress. Only it can have a saved part and an unsent one.
 	lastStarted *Request
 
-	files            []*File
-	reads, freeReads []*directRead               // All, and those without a request.
-	mediatedReads    map[*Request]base.FileRange // In flight.
+	// Work in flight.
+	isStepRunning    bool
+	stepDelay        retry.Backoff
+	inFlightCount    int // SCSI commands and layout commits.
+	calls            callSet
+	reads            readSet
+	prefetch         prefetch
+	deallocationDone chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
+
+	// Layouts and sessions, all of which belong to epoch.
+	epoch        *session.Epoch
+	links        session.Links
+	cache        layout.Cache
+	discards     layout.DiscardPolicy
+	recalls      []nfsclient.Recall
+	holder       *File         // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
+	unnamedGrant *unnamedGrant // Nil once any layout stateid has been seen.
+	rollback     rollbackDetector
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
-	grant                                 grantPolicy
-	discards                              discardPolicy
-	deallocationDone                      chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
-	stepDelay, callDelay, recoveryDelay   retry.Backoff
-	lastRecoveryTime                      time.Time
+
+	// log has the unsynced writes, and the state that says how they are saved.
+	log writeback.Log[*Request]
+	// writers are the Files that may have records in the log. An image has at most one.
+	writers       []*File
+	recovery      recovery
+	size          base.FileOffset // Includes unsynced writes.
+	committedSize base.FileOffset // Last known at the server.
 }
 
 // step is blocking work for a request, which is nil for a recall or a recovery.
@@ -96,8 +89,8 @@ type inode struct {
 type step func(n *inode, request *Request) error
 
 func newInode(c *Client, e *session.Epoch, id base.FileID, size base.FileOffset) *inode {
-	n := &inode{client: c, id: id, epoch: e, links: e.NewLinks(), size: size, committedSize: size, grant: grantPolicy{size: initialGrantSize}}
-	n.log, n.mediatedReads = writeback.NewLog(c.config.MaxRetainedBytes, n.completeBatchCommand), map[*Request]base.FileRange{}
+	n := &inode{client: c, id: id, epoch: e, links: e.NewLinks(), size: size, committedSize: size, reads: readSet{mediated: map[*Request]base.FileRange{}}}
+	n.log = writeback.NewLog(c.config.MaxRetainedBytes, n.completeBatchCommand)
 	return n
 }
 
@@ -138,7 +131,7 @@ func (n *inode) advance() {
 	if n.lastStarted != nil && n.log.IsEmpty() { // Its layout may now be returned.
 		n.recordRelease(n.lastStarted)
 	}
-	if n.hasReturnedCall {
+	if n.calls.hasReturned {
 		n.applyReturnedCalls()
 		if len(n.recalls) > 0 && n.isUsable() {
 			// Use the grant before returning it, or two hosts could recall each other forever.
@@ -159,10 +152,10 @@ func (n *inode) advance() {
 			n.startStep((*inode).recoverSessions, nil)
 		}
 	case len(n.recalls) > 0:
-		if next := n.afterDrain((*inode).returnRecalledLayout); len(n.calls) == 0 {
+		if next := n.afterDrain((*inode).returnRecalledLayout); len(n.calls.pending) == 0 {
 			n.startStep(next, nil)
 		}
-	case n.discards.isDue:
+	case n.discards.IsDue():
 		n.startStep(n.afterDrain((*inode).startFreeingDeferredRanges), nil)
 	default:
 		n.startStep(n.startWaitingRequests())
@@ -215,7 +208,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		n.complete(request, request.err)
 		return nil, true
 	case request.Operation == operationClose:
-		if len(n.mediatedReads) > 0 {
+		if len(n.reads.mediated) > 0 {
 			return nil, false
 		}
 		return n.afterDrain((*inode).closeFile), false

@@ -16,55 +16,41 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
-const (
-	initialGrantSize = 1 << 20
-	maxGrantSize     = 64 << 20
-	// unlimitedGrantSize is the range asked for where that conflicts with no other
-	// host. The size limit of the reply usually ends it sooner.
-	unlimitedGrantSize = 1 << 40
-)
-
-// grantPolicy sizes the layouts of a file that other hosts may write. Large
-// grants save calls and small ones avoid conflicts, so the size doubles while
-// access is sequential and drops to one block at a recall. Grants are aligned
-// to their size, which keeps them inside a power-of-two partition of the file.
-type grantPolicy struct {
-	size    base.FileOffset
-	lastEnd base.FileOffset
-}
-
-func (p *grantPolicy) chooseEnd(blocks base.FileRange) base.FileOffset {
-	if blocks.Start == p.lastEnd && blocks.Start > 0 {
-		p.size = min(2*p.size, maxGrantSize)
-	}
-	p.lastEnd = extentio.AlignOutward(blocks, p.size).End
-	return p.lastEnd
-}
-
 // mustMediate reports whether a request that lacks a layout or a session should go through the server.
 func (n *inode) mustMediate(until time.Time) bool {
 	return n.client.config.DisableDirectIO || time.Now().Before(until)
 }
 
+// describeAccess returns the use that a read, a listing, a write or a zeroing makes of its extents.
+func (n *inode) describeAccess(request *Request) layout.Access {
+	access := layout.Access{Purpose: layout.PurposeRead, IsImage: request.file.isImage(), IsTaken: n.isImageTaken()}
+	switch request.Operation {
+	case OperationWrite:
+		access.Purpose = layout.PurposeWrite
+	case OperationDiscard, OperationWriteZeroes:
+		access.Purpose = layout.PurposeZeroing
+	case operationListRegions:
+		access.Purpose = layout.PurposeListing
+	}
+	return access
+}
+
 // prepareDirectIO blocks request on a call for the layout or the session that it lacks.
 func (n *inode) prepareDirectIO(request *Request) (prerequisite step, isStarted bool) {
-	plan, isMissing := n.findMissingBlocks(request)
+	plan, isMissing := n.cache.PlanFetch(n.describeAccess(request), getRequiredRange(request))
 	if !isMissing {
-		return n.blockOnCall(request, n.newLoginCall(n.links.AppendMissingUnits(nil, n.extents, getRequiredRange(request))[0]))
+		return n.blockOnCall(request, n.newLoginCall(n.links.AppendMissingUnits(nil, n.cache.Extents, getRequiredRange(request))[0]))
 	}
 	if len(n.recalls) > 0 {
 		return nil, false
 	}
-	isFetching := func(c *call) bool { return c.expected.Overlaps(base.NewRange(plan.Range.Start, 1)) }
-	if index := slices.IndexFunc(n.calls, isFetching); index >= 0 {
-		request.call = n.calls[index]
+	if c := n.calls.findFetch(plan.Range.Start); c != nil {
+		request.call = c
 		return n.block(request)
 	}
 	plans := []nfsclient.LayoutRequest{plan}
 	if size := request.file.run.getPreallocationSize(); size > 0 && plan.MinLength > 0 && n.isImageTaken() {
-		allocated := base.NewRange(plan.Range.Start, plan.MinLength+uint64(size)).Intersect(base.FileRange{End: n.size})
-		plan.MinLength = extentio.AlignOutward(allocated, base.BlockSize).Length()
-		plan.Range.End += size
+		plan = layout.AddPreallocation(plan, size, n.size)
 		plans = slices.Insert(plans, 0, plan) // If the pool has no space for it, the second one is tried.
 	}
 	c := n.newFetchCall(request.file, plans...)
@@ -102,39 +88,6 @@ func (n *inode) resolveRefusal(request *Request, err error) error {
 	return nil
 }
 
-// findMissingBlocks plans the LAYOUTGET for the first part of request that the cached extents do not permit.
-func (n *inode) findMissingBlocks(request *Request) (plan nfsclient.LayoutRequest, isMissing bool) {
-	blocks := extentio.AlignOutward(getRequiredRange(request), base.BlockSize)
-	for extent := range n.extents.Clip(blocks) {
-		if extent.Range.Start != blocks.Start || request.isMutation() && !n.canMutate(request, extent) {
-			break
-		}
-		blocks.Start = extent.Range.End
-	}
-	if blocks.IsEmpty() {
-		return plan, false
-	}
-
-	plan = nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: blocks}
-	if request.Operation == operationListRegions {
-		plan.MaxExtentCount = prefetchExtentCount
-	}
-	if request.Operation == OperationWrite {
-		plan.MinLength = blocks.Length()
-	} else if !n.isImageTaken() {
-		plan.Mode = base.IOModeRead
-	}
-	switch _, isCached := n.extents.Find(blocks.Start); {
-	case n.isImageTaken() && isCached:
-		plan.Range.End += maxGrantSize // Enough for the new extent; the rest is known.
-	case n.isImageTaken() || plan.Mode == base.IOModeRead && (request.file.isImage() || n.grant.size >= initialGrantSize):
-		plan.Range.End += unlimitedGrantSize
-	default:
-		plan.Range.End = n.grant.chooseEnd(blocks)
-	}
-	return plan, true
-}
-
 // fetchLayout performs, for a step, one LAYOUTGET and caches its extents.
 func (n *inode) fetchLayout(file *File, plan nfsclient.LayoutRequest) error {
 	n.waitForCalls()
@@ -156,7 +109,7 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 	if n.isImageTaken() { // A read-write layout under another File's stateid would take the image for that File.
 		file = n.holder
 	}
-	e, stateID, minSize, deallocationDone := n.epoch, n.layoutStateID, n.getUncommittedSize(), n.deallocationDone
+	e, stateID, minSize, deallocationDone := n.epoch, n.cache.StateID, n.getUncommittedSize(), n.deallocationDone
 	if stateID.IsZero() {
 		stateID = file.stateID
 	}
@@ -176,10 +129,10 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		if !n.log.MustRecover() { // A held zeroing must use the extents, and so the links, that it was accepted with.
 			n.sendHeldRecords()
 		}
-		n.layoutStateID.Update(granted.StateID)
+		n.cache.StateID.Update(granted.StateID)
 		n.unnamedGrant = nil
 		n.updateSize(granted.FileSize, minSize)
-		layout.Merge(&n.extents, granted.Extents, c.stale)
+		n.cache.Merge(granted.Extents, c.stale)
 		if file.isImage() && n.prefetch.nextOffset < n.size {
 			n.prefetch.file = file
 		}

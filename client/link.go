@@ -12,29 +12,16 @@ import (
 // storage of the file precedes the home unit of its holes, which an operator can remove without a fence.
 // It returns 0 if only the server can give the proof.
 func (n *inode) selectKeyCheckUnit(file *File) (unit base.UnitID, isLinked bool) {
-	for _, isHole := range [...]bool{false, true} {
-		if isHole && !n.isEmptyImage(file) {
-			break
-		}
-		for _, extent := range n.extents {
-			if (extent.State == base.NoneData) != isHole {
-				continue
-			}
-			if unit = extent.Unit; n.links.Find(unit) != nil {
-				return unit, true
-			}
-		}
-		if unit != 0 {
-			break
-		}
+	hasLink := func(unit base.UnitID) bool { return n.links.Find(unit) != nil }
+	if unit, isLinked = n.cache.SelectUnit(false, hasLink); unit == 0 && n.isEmptyImage(file) {
+		return n.cache.SelectUnit(true, hasLink)
 	}
-	return unit, false
+	return unit, isLinked
 }
 
 // isEmptyImage reports whether a cache of only holes proves that file has no data. The removal of its home unit then waits for the fence.
 func (n *inode) isEmptyImage(file *File) bool {
-	_, hasGap := n.extents.FindGap(base.FileRange{End: n.size})
-	return file.isImage() && !hasGap && !n.isDeallocating()
+	return file.isImage() && n.cache.Covers(base.FileRange{End: n.size}) && !n.isDeallocating()
 }
 
 // openLink returns a link whose unit has been checked for a rollback. It is called without the mutex.

@@ -75,7 +75,7 @@ func (n *inode) collectMediatedRequests(head *Request) []*Request {
 	for _, request := range requests {
 		n.invalidateExtents(extentio.AlignOutward(request.remaining, base.BlockSize))
 		if request.Operation == OperationWrite {
-			n.discards.recordUse(request.remaining)
+			n.discards.RecordUse(request.remaining)
 		}
 	}
 	return requests
@@ -98,7 +98,7 @@ func (n *inode) startMediatedRead(request *Request) (prerequisite step, isStarte
 		}
 		return n.startSaving(), false
 	}
-	n.mediatedReads[request] = request.remaining
+	n.reads.mediated[request] = request.remaining
 	go n.runMediatedRead(n.epoch.Server, request.file.stateID, request)
 	return nil, true
 }
@@ -116,7 +116,7 @@ func (n *inode) runMediatedRead(session *nfsclient.Session, stateID nfsclient.St
 	}
 
 	n.mutex.Lock()
-	delete(n.mediatedReads, request)
+	delete(n.reads.mediated, request)
 	if mustRetry {
 		n.repeatRead(request)
 	} else {

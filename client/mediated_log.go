@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -31,14 +32,10 @@ const mediatedHoldFactor = 5
 func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isStarted bool) {
 	canHold := request.Operation == OperationWrite && n.isImageTaken() && n.client.config.HoldTimeout > 0 && !request.file.attachment.isWriteThrough &&
 		extentio.AlignOutward(request.remaining, base.SectorSize) == request.remaining
-	_, hasGap := n.extents.FindGap(request.remaining)
-	if canHold && hasGap && !request.hasListedExtents {
+	if canHold && !n.cache.Covers(request.remaining) && !request.hasListedExtents {
 		return (*inode).listExtents, false
 	}
-	for extent := range n.extents.Clip(request.remaining) {
-		canHold = canHold && extent.State == base.ReadWriteData
-	}
-	if !canHold || hasGap {
+	if !canHold || !n.cache.IsWritten(request.remaining) {
 		return n.afterDrain((*inode).mutateThroughServer), false
 	}
 	if n.log.IsEmpty() {
@@ -62,8 +59,8 @@ func (n *inode) startMediatedMutation(request *Request) (prerequisite step, isSt
 // If that is refused, the request is sent at once and gets the reason.
 func (n *inode) listExtents(request *Request) error {
 	request.hasListedExtents = true
-	listed := base.NewRange(extentio.AlignOutward(request.remaining, base.BlockSize).Start, unlimitedGrantSize)
-	n.epoch.CheckRevocation(n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: listed}))
+	plan := layout.PlanListing(extentio.AlignOutward(request.remaining, base.BlockSize).Start, true)
+	n.epoch.CheckRevocation(n.fetchLayout(request.file, plan))
 	return nil
 }
 

@@ -86,13 +86,13 @@ func (n *inode) regrantRecords(file *File) error {
 func (n *inode) regrantRuns(file *File) (failed base.FileRange, _ error) {
 	session := n.epoch.Server
 	for _, run := range n.log.ListRuns() {
-		if _, hasGap := n.regranted.FindGap(run.Range); !hasGap {
+		if _, hasGap := n.recovery.regranted.FindGap(run.Range); !hasGap {
 			continue
 		}
 		if err := session.Companion.RegrantRange(n.client.lifetime, session.ClientID, n.epoch.Key, n.id, run.Range); err != nil {
 			return run.Range, fmt.Errorf("regrant bytes %d to %d: %w", run.Range.Start, run.Range.End, err)
 		}
-		n.regranted.Insert(run)
+		n.recovery.regranted.Insert(run)
 		n.unnamedGrant = &unnamedGrant{file, run.Range.Start}
 	}
 	return failed, nil

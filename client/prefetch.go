@@ -1,13 +1,8 @@
 package client
 
 import (
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
-)
-
-const (
-	// prefetchExtentCount is the size of a reply that fills the cache: 176 KiB.
-	prefetchExtentCount = 4096
 )
 
 // prefetch reads the whole extent map of an image in the background, once per layout.
@@ -17,9 +12,6 @@ type prefetch struct {
 	nextOffset base.FileOffset // The extents before it have been fetched.
 	isRunning  bool
 }
-
-// reset follows the loss of cached extents.
-func (p *prefetch) reset() { p.file, p.nextOffset = nil, 0 }
 
 func (n *inode) startPrefetching() {
 	if n.prefetch.file != nil && !n.prefetch.isRunning {
@@ -48,16 +40,12 @@ func (n *inode) addPrefetchCall(slots chan struct{}) *call {
 	if file == nil || n.isStepRunning || !n.isUsable() || len(n.recalls) > 0 {
 		return nil
 	}
-	gap, hasGap := n.extents.FindGap(base.FileRange{Start: min(n.prefetch.nextOffset, n.size), End: n.size})
+	gap, hasGap := n.cache.Extents.FindGap(base.FileRange{Start: min(n.prefetch.nextOffset, n.size), End: n.size})
 	if !hasGap || file.isClosed || file.session != n.epoch.Server {
 		n.prefetch.file, n.prefetch.nextOffset = nil, gap.Start
 		return nil
 	}
-	plan := nfsclient.LayoutRequest{Mode: base.IOModeRead, Range: base.NewRange(gap.Start, unlimitedGrantSize), MaxExtentCount: prefetchExtentCount}
-	if n.isImageTaken() {
-		plan.Mode = base.IOModeReadWrite
-	}
-	c := n.newFetchCall(file, plan)
+	c := n.newFetchCall(file, layout.PlanPrefetch(gap.Start, n.isImageTaken()))
 	fetch := c.run
 	c.run = func() error {
 		err := fetch()

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -32,13 +34,42 @@ type directRead struct {
 	err          error
 }
 
+// readSet is the reads of an inode that are in flight.
+type readSet struct {
+	direct, free []*directRead // All, and those without a request.
+	mediated     map[*Request]base.FileRange
+}
+
+func (s *readSet) addDirect(n *inode, request *Request) (read *directRead) {
+	if last := len(s.free) - 1; last >= 0 {
+		read, s.free = s.free[last], s.free[:last]
+	} else {
+		read = &directRead{inode: n}
+		s.direct = append(s.direct, read)
+	}
+	read.request = request
+	return read
+}
+
+// conflictsWith reports whether s has a read of some of fileRange that request has to follow.
+func (s *readSet) conflictsWith(request *Request, fileRange base.FileRange) bool {
+	for read, readRange := range s.mediated {
+		if readRange.Overlaps(fileRange) && !request.mayPassRead(read) {
+			return true
+		}
+	}
+	return len(s.direct) > len(s.free) && slices.ContainsFunc(s.direct, func(read *directRead) bool {
+		return read.request != nil && read.request.remaining.Overlaps(fileRange)
+	})
+}
+
 // startRead starts a read or a listing of regions.
 func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) {
 	if n.log.IsRejected() && !n.ignoresRejectedRecords(request.file) && n.log.Overlaps(request.remaining) {
 		return (*inode).readOverRejectedRecords, false
 	}
 	required := getRequiredRange(request)
-	if _, hasGap := n.extents.FindGap(required); hasGap || len(n.links.AppendMissingUnits(nil, n.extents, required)) > 0 {
+	if !n.cache.Covers(required) || len(n.links.AppendMissingUnits(nil, n.cache.Extents, required)) > 0 {
 		if n.mustMediate(n.mediateReadsUntil) || request.file.hasRole(companion.ROLE_YIELDED) {
 			return n.startMediatedRead(request)
 		}
@@ -50,20 +81,12 @@ func (n *inode) startRead(request *Request) (prerequisite step, isStarted bool) 
 	if n.log.IsMediated() && !n.log.IsRejected() {
 		return n.startSaving(), false
 	}
-	var read *directRead
-	if last := len(n.freeReads) - 1; last >= 0 {
-		read, n.freeReads = n.freeReads[last], n.freeReads[:last]
-	} else {
-		read = &directRead{inode: n}
-		n.reads = append(n.reads, read)
-	}
-	read.request = request
-
+	read := n.reads.addDirect(n, request)
 	hasOverlap := false
 	if request.Operation == OperationRead {
 		hasOverlap = read.addCommands()
 	} else {
-		request.regions = listRegions(n.extents, request.remaining)
+		request.regions = listRegions(n.cache.Extents, request.remaining)
 	}
 	if len(read.commands.Commands()) == 0 {
 		if request.isConfirmed || mutation.IsDisabled(mutation.ConfirmLocalReads) {
@@ -118,7 +141,7 @@ func (r *directRead) addCommands() (hasOverlap bool) {
 		r.sectorBuffer = make([]byte, sectors.Length())
 		data = r.sectorBuffer
 	}
-	r.commands.AddRead(n.extents, sectors.Start, data)
+	r.commands.AddRead(n.cache.Extents, sectors.Start, data)
 	n.client.counters.directReadBytes.Add(request.remaining.Length())
 	hasOverlap, mustSendHeld := n.log.PlanRead(sectors)
 	if mustSendHeld {
@@ -175,7 +198,7 @@ func (r *directRead) finish() {
 func (r *directRead) release() {
 	r.commands.Reset()
 	r.request, r.sectorBuffer, r.err = nil, nil, nil
-	r.inode.freeReads = append(r.inode.freeReads, r)
+	r.inode.reads.free = append(r.inode.reads.free, r)
 }
 
 // checkReadResult reports whether a read's result stands. If not, it is repeated after

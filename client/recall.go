@@ -5,6 +5,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -16,9 +17,14 @@ func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.invalidateExtents(fileRange)
-	n.prefetch.reset()
-	n.discards = discardPolicy{}
+	n.cancelBackgroundWork()
 	n.invalidateRoles()
+}
+
+// cancelBackgroundWork follows the loss of cached extents. It ends the prefetch, and leaves the deferred discards allocated.
+func (n *inode) cancelBackgroundWork() {
+	n.prefetch.file, n.prefetch.nextOffset = nil, 0
+	n.discards = layout.DiscardPolicy{}
 }
 
 func (n *inode) returnRecalledLayout(*Request) error {
@@ -27,10 +33,11 @@ func (n *inode) returnRecalledLayout(*Request) error {
 	n.mutex.Lock()
 	recall := n.recalls[0]
 	n.mutex.Unlock()
-	if recall.StateID.Other == n.layoutStateID.Other {
-		recall.StateID.Update(n.layoutStateID)
+	if recall.StateID.Other == n.cache.StateID.Other {
+		recall.StateID.Update(n.cache.StateID)
 	}
-	n.grant.size, n.unnamedGrant = base.BlockSize, nil
+	n.cache.RecordRecall()
+	n.unnamedGrant = nil
 	if err := n.returnLayout(recall.Range, recall.StateID); err != nil {
 		return err
 	}
@@ -57,7 +64,7 @@ func (n *inode) returnAllLayouts() error {
 		}
 		n.unnamedGrant = nil
 	}
-	return n.returnLayout(base.WholeFile(), n.layoutStateID)
+	return n.returnLayout(base.WholeFile(), n.cache.StateID)
 }
 
 // returnLayout releases fileRange, which must be drained (safety rule 6). Its
@@ -74,9 +81,9 @@ func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID
 	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
 		return err
 	}
-	if err == nil || stateID.Other == n.layoutStateID.Other {
+	if err == nil || stateID.Other == n.cache.StateID.Other {
 		n.mutex.Lock()
-		n.layoutStateID = remaining
+		n.cache.StateID = remaining
 		n.mutex.Unlock()
 		if remaining.IsZero() {
 			n.forgetLayout(base.WholeFile())

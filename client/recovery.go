@@ -11,11 +11,19 @@ import (
 
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
 )
+
+// recovery is what the attempts of recoverSessions keep between them.
+type recovery struct {
+	delay           retry.Backoff
+	lastAttemptTime time.Time
+	regranted       extentio.Map // The ranges of the records that are held again, while writeback.State.MustRegrant holds.
+}
 
 // recoverSessions is the step that follows a failed command or a revoked key,
 // once nothing is in flight. It sends all retained records again, in order,
@@ -30,11 +38,11 @@ import (
 //     which also works if an unreachable unit was the reason for the revocation.
 func (n *inode) recoverSessions(*Request) error {
 	// A unit that accepts logins but fails every write must not cause a busy loop.
-	if time.Since(n.lastRecoveryTime) > time.Second {
-		n.recoveryDelay = 0
+	if time.Since(n.recovery.lastAttemptTime) > time.Second {
+		n.recovery.delay = 0
 	}
-	n.recoveryDelay.Wait(n.client.lifetime)
-	n.lastRecoveryTime = time.Now()
+	n.recovery.delay.Wait(n.client.lifetime)
+	n.recovery.lastAttemptTime = time.Now()
 
 	n.mediateRejectedLog()
 	err := n.adoptCurrentEpoch()
@@ -53,7 +61,7 @@ func (n *inode) recoverSessions(*Request) error {
 				n.client.config.Logger.Warn("keeping unsynced writes whose replay has failed", "file", n.id, "error", err)
 			})
 		}
-		n.recoveryDelay = 0 // The step's own delay applies.
+		n.recovery.delay = 0 // The step's own delay applies.
 		return fmt.Errorf("%w: replay: %w", retry.ErrTransient, err)
 	default:
 		return n.dropRetainedWrites(err)
@@ -106,12 +114,12 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.links.Clear()
 	if n.epoch != current {
-		n.epoch, n.regranted = current, nil
+		n.epoch, n.recovery.regranted = current, nil
 		n.log.ChangeEpoch(!n.log.IsEmpty())
-		n.extents, n.layoutStateID, n.unnamedGrant = nil, nfsclient.StateID{}, nil
+		n.cache.Reset()
+		n.unnamedGrant = nil
 		n.invalidateRoles()
-		n.prefetch.reset()
-		n.discards = discardPolicy{}
+		n.cancelBackgroundWork()
 	}
 	return nil
 }
@@ -132,7 +140,7 @@ func (n *inode) dropRecallsOfRejectedRecords() {
 func (n *inode) replayDirectly() error {
 	var units []base.UnitID
 	for record := range n.log.All() {
-		units = n.links.AppendMissingUnits(units, n.extents, record.Range)
+		units = n.links.AppendMissingUnits(units, n.cache.Extents, record.Range)
 	}
 	for _, unit := range units {
 		n.epoch.WaitForSettlement(unit, n.hasRecall)

@@ -49,8 +49,7 @@ func (n *inode) mediateRejectedLog() {
 // invalidateAllExtents precedes a replay through the server, which commits other extents than the batches would.
 func (n *inode) invalidateAllExtents() {
 	n.invalidateExtents(base.WholeFile())
-	n.prefetch.reset()
-	n.discards = discardPolicy{}
+	n.cancelBackgroundWork()
 }
 
 // keepRejectedRecords ends a recovery whose replay was rejected, and fails the pending syncs.

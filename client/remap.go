@@ -43,7 +43,7 @@ func (n *inode) startDraining(request *Request, blocks base.FileRange) (isDraine
 	if mustFlush {
 		n.flush()
 	}
-	return isDrained && !n.isReading(request, blocks)
+	return isDrained && !n.reads.conflictsWith(request, blocks)
 }
 
 // waitUntilClosed returns at once if channel is nil.

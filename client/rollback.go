@@ -78,7 +78,7 @@ func (n *inode) recordSavedWrites(end retention.Sequence) {
 	for sequence := max(n.log.Start(), end-min(end, maxSavedWritesPerBatch)); sequence < end; sequence++ {
 		record := n.log.Get(sequence)
 		sectors := record.Range.Intersect(base.NewRange(record.Range.Start, retention.MaxRecordSize)) // A zeroing can be longer.
-		for extent := range n.extents.Clip(sectors) {
+		for extent := range n.cache.Extents.Clip(sectors) {
 			l := n.links.Find(extent.Unit)
 			if l == nil || !l.IsThirdParty || extent.Range != sectors || !extentio.HasData(extent) {
 				continue

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 
+	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
 )
 
@@ -18,7 +19,7 @@ func (n *inode) startRequestPastEnd(request *Request) (prerequisite step, isStar
 		request.finish(fmt.Errorf("range ends at %d, image size is %d: %w", request.remaining.End, n.size, ErrOutOfRange))
 	case request.Operation == OperationAllocate && !request.remaining.IsEmpty():
 		return n.startAllocation(request)
-	case request.Operation == OperationDiscard && request.remaining.Length() >= minDeallocationSize && !n.log.IsRejected():
+	case request.Operation == OperationDiscard && request.remaining.Length() >= layout.MinDeallocationSize && !n.log.IsRejected():
 		return n.startMutation(request) // It frees what an allocation has reserved there.
 	default:
 		request.remaining = base.FileRange{Start: min(request.remaining.Start, n.size), End: n.size}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
@@ -76,7 +75,7 @@ func (n *inode) takeImage(file *File, purpose companion.TakePurpose) error {
 	taker.isWriteThrough, taker.nextCheckTime = result.IsWriteThrough, time.Time{}
 	n.holder, n.unnamedGrant, n.mediateReadsUntil = file, grant, time.Time{}
 	if grant != nil {
-		layout.Upgrade(n.extents)
+		n.cache.Upgrade()
 	}
 	return nil
 }
@@ -88,14 +87,8 @@ func (n *inode) prepareTake(file *File) {
 	n.waitForCalls()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if file.hasRole(companion.ROLE_CANDIDATE) || file.hasRole(companion.ROLE_DESTINATION) {
-		layout.KeepReadExtents(&n.extents)
-	} else {
-		n.extents = nil
-	}
-	n.invalidationCount++
-	n.discards = discardPolicy{}
-	n.prefetch.reset()
+	n.cache.PrepareTake(file.hasRole(companion.ROLE_CANDIDATE) || file.hasRole(companion.ROLE_DESTINATION))
+	n.cancelBackgroundWork()
 	n.invalidateRoles()
 }
 

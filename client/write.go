@@ -45,11 +45,11 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	if request.Operation == OperationDiscard && n.planDeallocation(request) {
 		return n.startRemapping(request)
 	} else if request.Operation == OperationWrite {
-		n.discards.recordUse(request.remaining)
+		n.discards.RecordUse(request.remaining)
 	}
 	for !request.remaining.IsEmpty() {
-		extent, isCached := n.extents.Find(request.remaining.Start)
-		if !isCached || !n.canMutate(request, extent) || n.links.Find(extent.Unit) == nil {
+		extent, isCached := n.cache.Extents.Find(request.remaining.Start)
+		if !isCached || !n.describeAccess(request).IsPermitted(extent) || n.links.Find(extent.Unit) == nil {
 			if n.mustMediate(n.mediateWritesUntil) || request.isZeroing() && !n.isImageTaken() {
 				return n.startMediatedMutation(request)
 			}
@@ -78,12 +78,6 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 	return nil, true
 }
 
-// canMutate reports whether the layout of extent permits request. A cached hole
-// is known to be under a read-write layout only in an image that has been taken.
-func (n *inode) canMutate(request *Request, extent base.Extent) bool {
-	return extentio.IsWritable(extent) || request.isZeroing() && n.isImageTaken()
-}
-
 // getNextRecordRange returns the whole sectors at the start of the request that
 // fit extent and one record. It is empty if the request starts with a partial sector.
 func getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
@@ -109,7 +103,7 @@ func (n *inode) retain(file *File, record retention.Record, extent base.Extent) 
 	if record.Data != nil && extent.State == base.InvalidData {
 		// The extent was zeroed before its grant, so all of it is valid from its first write.
 		extent.State = base.ReadWriteData
-		n.extents.Insert(extent)
+		n.cache.Extents.Insert(extent)
 		n.log.AddWrittenExtent(extent)
 	}
 	if end := writeback.GetDataEnd(record); end > n.committedSize {
@@ -143,7 +137,7 @@ func (n *inode) patchSector(request *Request) error {
 	target := data[patch.Start-sector.Start : patch.End-sector.Start]
 	clear(target[copy(target, request.getData(patch)):])
 	record := retention.Record{Range: sector, Data: data, PaddingSize: uint32(sector.End - patch.End)}
-	extent, _ := n.extents.Find(sector.Start)
+	extent, _ := n.cache.Extents.Find(sector.Start)
 	if !extentio.IsWritable(extent) { // A zeroing inside a hole.
 		record = retention.Record{Range: sector}
 	}
@@ -164,7 +158,7 @@ func (n *inode) readSector(offset base.FileOffset, data []byte) error {
 		n.sendHeldRecords()
 		n.links.Send(n.inFlightCount > 0)
 	}
-	commands := new(extentio.CommandList).AddRead(n.extents, offset, data)
+	commands := new(extentio.CommandList).AddRead(n.cache.Extents, offset, data)
 	n.mutex.Unlock()
 	for _, command := range commands {
 		command.Ordered = true
@@ -188,7 +182,7 @@ func (n *inode) handleTick(now time.Time) {
 		n.client.config.Logger.Warn("cannot shrink a retention log", "file", n.id, "error", err)
 	}
 	// A deallocation first drains the log, which must not make overwrites wait for a server.
-	if n.discards.checkTimeout(now, !n.log.IsMediated() && !n.log.NeedsCommit() && !n.isDeallocating()) {
+	if n.discards.CheckTimeout(now, !n.log.IsMediated() && !n.log.NeedsCommit() && !n.isDeallocating()) {
 		n.advanceAndUnlock()
 	} else {
 		n.mutex.Unlock()
