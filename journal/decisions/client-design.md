@@ -52,3 +52,21 @@ servers' CPU time.
 Reads, and writes with a sync each, took one round trip and 30 to 40 µs of CPU time per request. With one 1 MiB discard per 20 writes, each
 freed through Raft and allocated again, the cluster did 36,000 to 52,000 requests/s against 620,000 to 890,000 without.
 [request-shapes.md](request-shapes.md) continues from there.
+
+## Splitting the inode
+
+`inode` had grown to 58 fields. Its mode was spread over three flags, an error and a deadline, which ten files changed, and its rules
+could only be tested against a running cluster, in 90 s. It now has 35 fields, and orders requests and does I/O for these packages:
+
+| `client/internal/` | Holds | I/O |
+|---|---|---|
+| `writeback` | The log's positions, batches, waiters and layout updates, and `State` | None: it builds commands, and is told their results |
+| `layout` | The extent cache, the plans of LAYOUTGET, and deferred discards | None |
+| `session` | The key's epoch, logins, flush receipts, and a file's links to units | Yes, but it cannot reach a file |
+| `retry` | Which errors are transient, and the back-off | None |
+
+- **`State` is a route times a phase,** not one enumeration. The route (direct, mediated, rejected) and the phase (running, replay, regrant) change
+  independently, so a flat list has nine values and each transition three cases. Steps also read the route without the mutex while a failed command changes the phase.
+- **A restore's invalidation stays on the inode.** As a phase it would stop flushes and repeat finished reads, which is a change of behavior.
+- **Waiters stay in their batches,** through a type parameter. One queue ordered by log position was rejected: a rewrite of the log renumbers the records while syncs wait.
+- The number of methods hardly fell (186 to 179). Most are steps, which call the server. Moving them needs an interface as wide as the inode.
