@@ -49,7 +49,7 @@ func TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, ConfigureServer: preventFences})
-			testcluster.CallAdmin(cluster, admin.CreateImage, admin.CreateImageRequest{Name: "file", SizeBytes: 1 << 30, IsStriped: true, IsShared: true})
+			createStripedFile(t, cluster, "file", true)
 			host, other := startHost(t, cluster, client.Config{Instance: "service", DisableDirectIO: true}), startHost(t, cluster, client.Config{DisableDirectIO: true})
 			file, otherFile := host.openFile("file"), other.openFile("file")
 			file.save(offset, slices.Concat(firstData, firstData))

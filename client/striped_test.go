@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -14,11 +15,27 @@ import (
 
 const stripeSize = 4 * mebibyte
 
+// createStripedFile creates a file whose first stripe goes to its home unit. The former follows from the file's
+// id, and the latter from the units' free space, which differs while only one of them has the archive.
+func createStripedFile(t *testing.T, cluster *testcluster.Cluster, name string, isShared bool) {
+	units := testcluster.CallAdmin(cluster, admin.GetStatus, admin.Empty{}).Units
+	slices.SortFunc(units, func(a, b admin.Unit) int { return cmp.Compare(a.ID, b.ID) })
+	testcluster.WaitUntil(t, "the first stripe lies on the home unit", func() bool {
+		testcluster.CallAdmin(cluster, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: 1 << 30, IsStriped: true, IsShared: isShared})
+		file := testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name})
+		if file.HomeUnit == units[int(file.ID)%len(units)].Name {
+			return true
+		}
+		testcluster.CallAdmin(cluster, admin.DeleteImage, admin.DeleteImageRequest{Name: name})
+		return false
+	})
+}
+
 // openStripedImage returns an image on two units whose first stripe is saved on its home unit.
 func openStripedImage(t *testing.T) (*testHost, *commandTap, testFile) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 2, ConfigureServer: preventFences})
-	testcluster.CallAdmin(cluster, admin.CreateImage, admin.CreateImageRequest{Name: "striped", SizeBytes: 1 << 30, IsStriped: true})
+	createStripedFile(t, cluster, "striped", false)
 	host, tap := startTappedHost(t, cluster, client.Config{})
 	file := host.openFile("striped")
 	file.save(0, firstData)
