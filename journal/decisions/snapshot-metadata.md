@@ -36,6 +36,8 @@ A rollback keeps the image's size, and the bytes beyond the snapshot's size read
   The clone then replaced its own template, and the walk over its ancestors never ended. That run had no timeout, and exhausted the machine's memory.
 - `TestRandomLayerOperationsKeepEveryImageAndSnapshot` compares every image and snapshot on real units with its expected bytes, through writes, discards, clones, rollbacks, deletions and failovers.
   At its end no unit may have a layer. `TestNextLeaderFinishesOrAbandonsEachOperation` ends the term inside each operation.
+- A one-time run had a Go client save single 4 KiB writes through 33 snapshots, on three servers and unmirrored units, at a load average of about 200 on 32 cores. All bytes matched, also after a purge under those writes.
+  The slowest write around a snapshot had a median of 35 ms and a maximum of 295 ms. The slowest of 20 writes between snapshots had 23 and 140 ms. 500 clones, one request after the other, took 6.9 s. The pause needs a quiet machine.
 - The order of the commands is tested, not modeled.
 
 ## Why it is off
