@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/blockjob"
 	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/agent/resend"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -48,7 +49,9 @@ type attachment struct {
 	access      atomic.Uint32                // That of record, for the data path.
 	counters    [len(operationLabels)]requestCounters
 	incarnation uint64      // Of counters.
-	isUnflushed atomic.Bool // The last NBD request was no flush.
+	isUnflushed atomic.Bool // That of client.Activity.
+	isClosed    atomic.Bool // The last connection has ended with NBD_CMD_DISC.
+	readOrder   blockjob.ReadOrder
 	pending     pendingRequests
 	faultLog    rate.Sometimes
 	fetchedSize atomic.Pointer[int64]
@@ -287,6 +290,7 @@ func (a *attachment) watchPeer(ctx context.Context) {
 func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.isClosed.Store(isOrderly && len(a.listConnections()) == 1)
 	a.removeConnectionLocked(removed, isOrderly && !a.isBarred.Load())
 	if removed.socket != nil {
 		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
@@ -336,6 +340,11 @@ func (a *attachment) endLocked() {
 	a.logFailure("cannot remove the record of a source", t.records.watches.remove(a.key.getStoreKey()))
 	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getRuntimePath(resendTableKind, a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getRuntimePath(orderMarkerKind, a.key)))
+	if activity := a.getActivity(); activity.Incarnation != 0 {
+		key := sourceKey{a.imageID, a.key.formatOwner()}
+		t.killedSources.Store(key, activity)
+		time.AfterFunc(killedSourceLifetime, func() { t.killedSources.Delete(key) })
+	}
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/atomicfile"
-	"github.com/fencefs/fencefs/internal/block"
 )
 
 // attachmentTable decides how long each attachment lasts.
@@ -36,6 +35,8 @@ type attachmentTable struct {
 	logger  *slog.Logger
 	// wasSynced means that the previous agent left no unsynced write.
 	wasSynced bool
+	// killedSources maps a sourceKey to the last client.Activity of an attachment that has ended without NBD_CMD_DISC.
+	killedSources sync.Map
 
 	mutex sync.Mutex // Taken after attachment.mutex.
 	byKey map[attachmentKey]*attachment
@@ -201,22 +202,6 @@ func (t *attachmentTable) isOwnerLive(ctx context.Context, imageID uint64, owner
 	return slices.ContainsFunc(t.listAttachments(), func(a *attachment) bool {
 		return a.imageID == imageID && (a.key.formatOwner() == owner || a.isSourceFor(owner)) && a.isLive(ctx)
 	})
-}
-
-// getOwnerActivity implements client.Config.GetOwnerActivity.
-func (t *attachmentTable) getOwnerActivity(imageID uint64, owner string) (activity client.Activity) {
-	for _, a := range t.listAttachments() {
-		if a.imageID != imageID || a.key.formatOwner() != owner {
-			continue
-		}
-		countRequests := func(operation block.Operation) uint64 { return uint64(a.counters[operation].requestCount.Load()) }
-		p, _ := identifyProgram(a.key.Peer.PID) // It fails only if the peer has exited.
-		if activity.GuestID = p.uuid; p.isSystemQEMU && a.disk == nil {
-			activity.Incarnation, activity.FlushCount, activity.IsUnflushed = a.incarnation, countRequests(block.Flush), a.isUnflushed.Load()
-			activity.ModificationCount = countRequests(block.Write) + countRequests(block.Discard) + countRequests(block.WriteZeroes)
-		}
-	}
-	return activity
 }
 
 // suspend prepares for the agent's exit: it syncs every attachment and detaches none.

@@ -13,14 +13,22 @@ import (
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/agent/blockjob"
 	"github.com/fencefs/fencefs/internal/agent/guest"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
-const sourcePollInterval = 50 * time.Millisecond
+const (
+	sourcePollInterval = 20 * time.Millisecond
+	// sourceEndTimeout is how long management gets to end the source of a migration that has completed.
+	sourceEndTimeout = 5 * time.Second
+)
 
-var errSecondConnection = errors.New("the same QEMU has another connection to the image")
+var (
+	errSecondConnection = errors.New("the same QEMU has another connection to the image")
+	errNoSourceEnd      = errors.New("the migration's source has not closed the image; end it promptly after a migration, and not with SIGKILL")
+)
 
 type guardState int32
 
@@ -55,14 +63,17 @@ type watchRecord struct {
 // startWatchLocked samples the sources of an NBD disk of a system QEMU, before the reply to its first open.
 func (a *attachment) startWatchLocked(g guest.Guest) error {
 	file := a.file.Load()
-	if a.disk != nil || !file.IsDestination() && (a.resendTable.Load() == nil || !g.IsLoading()) {
+	mayHaveSharedSource := a.resendTable.Load() != nil && g.IsLoading() && (g.Phase != guest.Restoring || RoleIncoming.isDeclaredBy(a.key.Tag))
+	if a.disk != nil || !file.IsDestination() && !mayHaveSharedSource {
 		return nil
 	}
 	sources, err := file.QuerySources(a.table.ctx, g.ID, nil)
 	if len(sources) == 0 {
 		return err
 	}
-	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: g.IsLoading() && g.Phase != guest.Restoring}})
+	// Only libvirt tells that no file is between the two QEMUs.
+	isStreamLive := g.Phase == guest.Announced || blockjob.AreRunning(sources) && g.IsLoading() && g.Phase != guest.Restoring
+	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: isStreamLive}})
 }
 
 // newMirrorGuard returns device itself unless a block job could read its image through another user.
@@ -117,16 +128,15 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	g.mutex.Lock()
 	inspected := slices.Clone(g.held)
 	g.mutex.Unlock()
-	inspector := blockjob.NewInspector(g.readImage)
 	var refusal error
+	isPassed := false
 	if blockjob.IsActivation(inspected[0]) {
-		inspected, refusal = inspected[:1], g.recordActivation(inspector)
+		inspected, refusal = inspected[:1], g.recordActivation()
 	} else {
-		risk := inspector.Classify(inspected)
-		refusal = g.checkSources(risk, inspector.IsQCOW2())
-		if risk != blockjob.RiskCopy || len(g.watch.AtOpen) == 0 && !g.hasSecondConnection() {
-			g.passedCount += len(inspected)
-		}
+		inspector := blockjob.NewInspector(g.readImage)
+		refusal = g.checkSources(inspector.Classify(inspected), inspector.IsQCOW2())
+		g.passedCount += len(inspected)
+		isPassed = g.passedCount >= inspector.GetWindowSize()
 	}
 	if g.ctx.Err() != nil {
 		return // The client repeats its requests to the next agent.
@@ -140,7 +150,7 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	case refusal != nil, !g.connection.canReceiveReplies(): // The source may have been killed together with its destination.
 		failRequests(g.held, syscall.EPERM)
 		g.setState(guardRefused)
-	case g.passedCount >= inspector.GetWindowSize():
+	case isPassed:
 		g.nbdDevice.Submit(g.held)
 		g.setState(guardPassed)
 		g.attachment.logFailure("cannot remove the record of a source", g.attachment.table.records.watches.remove(g.attachment.key.getStoreKey()))
@@ -175,8 +185,8 @@ func (g *mirrorGuard) querySources() ([]client.Source, error) {
 	return sources, err
 }
 
-func (g *mirrorGuard) recordActivation(inspector blockjob.Inspector) (err error) {
-	if !inspector.IsQCOW2() || len(g.watch.AtOpen) == 0 {
+func (g *mirrorGuard) recordActivation() (err error) {
+	if len(g.watch.AtOpen) == 0 || !blockjob.HasQCOW2Header(g.readImage) {
 		return nil
 	}
 	if g.watch.AtActivation, err = g.querySources(); err != nil {
@@ -185,31 +195,34 @@ func (g *mirrorGuard) recordActivation(inspector blockjob.Inspector) (err error)
 	return g.attachment.table.records.watches.save(g.watch)
 }
 
-// checkSources returns nil once modifications with the given risk may proceed. For qcow2 it asks again
+// checkSources returns nil once modifications with the given risk may proceed. A QEMU that closes a disk has no
+// job request in flight, while one that is killed may have. For qcow2 it asks again
 // once no source can write, because one that allocates a cluster meanwhile outdates the destination's tables.
 func (g *mirrorGuard) checkSources(risk blockjob.Risk, isQCOW2 bool) error {
-	if risk == blockjob.RiskErasure && g.hasSecondConnection() {
+	if risk >= blockjob.RiskCopy && g.hasSecondConnection() {
 		return errSecondConnection
-	} else if risk != blockjob.RiskErasure && g.passedCount > 0 {
-		return nil
 	}
 	mustTake := isQCOW2 && g.passedCount == 0
+	if !mustTake && (risk == blockjob.RiskNone || risk != blockjob.RiskErasure && g.passedCount > 0) {
+		return nil
+	}
 	atArrival, err := g.querySources()
+	deadline := time.Now().Add(sourceEndTimeout)
 	for current := atArrival; err == nil && len(current) > 0 && g.connection.canReceiveReplies(); current, err = g.querySources() {
-		switch err := g.watch.Check(atArrival, current); {
+		switch err, mustWait := g.watch.Check(atArrival, current), g.watch.MustWait(risk, isQCOW2, atArrival); {
 		case err != nil:
 			return err
-		case blockjob.MustWait(risk, isQCOW2, atArrival):
+		case mustWait && time.Now().After(deadline):
+			return errNoSourceEnd
+		case mustWait:
 			g.attachment.faultLog.Do(func() {
 				g.attachment.logFailure("a write that a block job could have sent waits", errors.New("end the migration's source or, if it copies this disk, its destination"))
 			})
 			wait.Sleep(g.ctx, sourcePollInterval)
 		case !mustTake:
 			return nil
-		default:
-			if err, mustTake = g.file.TakeOver(g.ctx), false; err != nil {
-				return err
-			}
+		default: // The header has storage, so this only takes the image, with the log entry that the modification needs anyway.
+			_, mustTake = g.file.Allocate(g.ctx, 0, base.SectorSize), false // The modification reports a failure.
 		}
 	}
 	return err

@@ -33,8 +33,8 @@ func (d nbdDevice) HandleDrained() { d.connection.finishDrain() }
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()
 	defer d.attachment.submitMutex.Unlock()
-	if len(requests) > 0 {
-		d.attachment.isUnflushed.Store(requests[len(requests)-1].Operation != block.Flush)
+	if d.connection.peer.isSystemQEMU {
+		requests = d.observeRequestsLocked(requests)
 	}
 	switch c := d.connection; {
 	case c.hasSibling.Load() && !c.canReceiveReplies():

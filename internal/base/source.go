@@ -13,6 +13,7 @@ type SourceID struct {
 
 // Activity describes the requests that a user of a file has made.
 type Activity struct {
+	// HasEnded with an Incarnation means that the user has recently ended without closing the file, so it may have left requests in flight.
 	HasEnded bool `json:"-"`
 	// IsSilent means that its host has not answered, so no other field is set. Only the leader sees it.
 	IsSilent bool   `json:"-"`
@@ -22,7 +23,9 @@ type Activity struct {
 	// The counts are those of completed requests.
 	FlushCount        uint64 `json:"flush_count"`
 	ModificationCount uint64 `json:"modification_count"`
-	// IsUnflushed means that a request has followed the last flush.
+	// StartReadCount is the number of reads with which a block job could have begun to copy the file.
+	StartReadCount uint64 `json:"start_read_count"`
+	// IsUnflushed means that a request has followed the last flush, other than a write of a header.
 	IsUnflushed bool `json:"-"`
 }
 

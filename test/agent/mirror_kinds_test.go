@@ -134,7 +134,11 @@ func TestMirrorOfAGuestThatHasFlushedIsRefusedAtItsNextWrite(t *testing.T) {
 func TestMirrorWithOutdatedTablesIsRefusedAfterARestartOfItsAgent(t *testing.T) {
 	disk := sparseDisks["no first table"]
 	s, source := disk.startSource(t, "unmap")
-	destination, url := s.startMirrorDestination(imageName)
+	options := s.describeMachine(1, incomingArguments...)
+	options.discardMode = "unmap"
+	destination := startMachine(t, options)
+	source.runDiskCommands("flush")
+	url := destination.exportNode("disk")
 	source.runDiskCommands("write -P 8 10G 1M", "flush")
 	s.restartAgent(1)
 	source.requireFailedMirror(url)
@@ -185,7 +189,7 @@ func TestMigratedGuestThatHasWrittenErasesItsDiskOnceTheSourceHasEnded(t *testin
 		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("flush"), nil)
 	}()
 	requireWaiting(t, result)
-	source.kill()
+	source.quit()
 	require.NoError(t, <-result)
 	destination.execute("human-monitor-command", destination.formatDiskCommand("write 19G 4k"))
 	destination.requireNoDiskError()

@@ -162,10 +162,7 @@ func TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded(t *testing.T) {
 		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"), nil)
 	}()
 	requireWaiting(t, result)
-	s.waitForLog(1, mirrorWaitText)
-	s.restartAgent(0) // That is no end of the source.
-	requireWaiting(t, result)
-	source.kill()
+	source.quit()
 	require.NoError(t, <-result)
 	destination.requireNoDiskError()
 	s.requireDiskContents(imageName, make([]byte, mirrorDiskSize))

@@ -1,7 +1,7 @@
 // Package blockjob keeps a QEMU block job from erasing its own source, which it zeroes and then copies. It has no I/O and no clock.
 //
 // A Watch refuses a destination whose source provably runs. Without such a proof, an Inspector selects the
-// modifications that wait for one, or for the source's end. See journal/decisions/mirror-onto-its-source.md.
+// modifications that need the source's orderly end. See journal/decisions/mirror-onto-its-source.md.
 package blockjob
 
 import (
@@ -36,6 +36,15 @@ const (
 	qcow2WindowSize = 8
 )
 
+// The layout of LUKS 1, from its specification. QEMU's driver reports no holes, and writes zeros as data.
+const (
+	luksMagic               = "LUKS\xba\xbe"
+	luksPayloadOffsetOffset = 104
+	headerSize              = luksPayloadOffsetOffset + 4 // It includes the fields of qcow2.
+	// A job has up to maxCopyCount writes of maxCopySize in flight.
+	maxCopySize, maxCopyCount = 1 << 20, 16
+)
+
 // noOffset lies in no request.
 const noOffset = -1
 
@@ -48,9 +57,11 @@ type Risk uint8
 // The risks, in ascending order.
 const (
 	RiskNone Risk = iota
-	// RiskCopy rewrites a later chunk, which a job sends concurrently with its first.
+	// RiskChunk has the size of a job's modification.
+	RiskChunk
+	// RiskCopy writes a chunk over the first data of the guest's disk, perhaps as it was before the source's last writes.
 	RiskCopy
-	// RiskErasure erases the first data of the guest's disk, or copies that onto itself.
+	// RiskErasure erases that data.
 	RiskErasure
 )
 
@@ -58,6 +69,9 @@ const (
 func IsActivation(request *block.Request) bool {
 	return request.Operation == block.Read && request.Offset == 0 && request.Length < base.SectorSize
 }
+
+// HasQCOW2Header is Inspector.IsQCOW2 with a single read.
+func HasQCOW2Header(read ReadFunc) bool { return string(read(0, int64(len(qcow2Magic)))) == qcow2Magic }
 
 // Inspector compares modifications with an image. It is outdated once one of them has been applied.
 type Inspector struct {
@@ -68,12 +82,17 @@ type Inspector struct {
 	// A job's first change of an L2 entry lies within guardedSize bytes from one of tableOffsets.
 	tableOffsets []int64
 	guardedSize  int64
+	// payloadOffset is zero unless the image has a LUKS header, which may be the guest's own.
+	payloadOffset int64
 }
 
 // NewInspector locates the start of the guest's disk.
 func NewInspector(read ReadFunc) Inspector {
 	i := Inspector{read: read}
-	header := read(0, qcow2L1OffsetOffset+qcow2EntrySize)
+	header := read(0, headerSize)
+	if bytes.HasPrefix(header, []byte(luksMagic)) {
+		i.payloadOffset = int64(binary.BigEndian.Uint32(header[luksPayloadOffsetOffset:])) * base.SectorSize
+	}
 	if !bytes.HasPrefix(header, []byte(qcow2Magic)) {
 		return i
 	}
@@ -109,7 +128,7 @@ func isDataEntry(entry uint64) bool {
 // IsQCOW2 reports whether the image begins with a qcow2 header.
 func (i Inspector) IsQCOW2() bool { return i.clusterSize != 0 }
 
-// GetWindowSize returns the number of modifications within which a job has one with RiskErasure, not counting those with RiskCopy.
+// GetWindowSize returns the number of modifications within which a job has one with RiskCopy or RiskErasure.
 func (i Inspector) GetWindowSize() int {
 	if i.IsQCOW2() {
 		return qcow2WindowSize
@@ -118,27 +137,27 @@ func (i Inspector) GetWindowSize() int {
 }
 
 // Classify returns the highest risk of requests.
-func (i Inspector) Classify(requests []*block.Request) Risk {
-	switch {
-	case slices.ContainsFunc(requests, i.isJobStart):
-		return RiskErasure
-	case slices.ContainsFunc(requests, i.mayOvertakeJobStart):
-		return RiskCopy
+func (i Inspector) Classify(requests []*block.Request) (risk Risk) {
+	for _, request := range requests {
+		risk = max(risk, i.classifyRequest(request))
 	}
-	return RiskNone
+	return risk
 }
 
-func (i Inspector) isJobStart(request *block.Request) bool {
+func (i Inspector) classifyRequest(request *block.Request) Risk {
 	coversData := request.Offset <= i.dataOffset && i.dataOffset < request.Offset+request.Length
-	switch request.Operation {
-	case block.Discard: // A job sends zeroings, which only qcow2 turns into discards.
-		return i.IsQCOW2() && (coversData || i.dataOffset == noOffset)
-	case block.WriteZeroes:
-		return coversData
-	case block.Write:
-		return i.isEntryCleared(request) || coversData && i.isSelfCopy(request)
+	isFirstPayload := i.payloadOffset != 0 && request.Length == maxCopySize && uint64(request.Offset-i.payloadOffset) < maxCopyCount*maxCopySize
+	switch operation := request.Operation; {
+	case operation == block.Discard && i.IsQCOW2() && (coversData || i.dataOffset == noOffset), // Only qcow2 turns a job's zeroings into discards.
+		operation == block.WriteZeroes && coversData,
+		operation == block.Write && (isFirstPayload || i.isEntryCleared(request)):
+		return RiskErasure
+	case operation != block.Write && operation != block.WriteZeroes || request.Length < chunkSize:
+		return RiskNone
+	case coversData:
+		return RiskCopy
 	}
-	return false
+	return RiskChunk
 }
 
 // isEntryCleared reports whether a write changes a guarded L2 entry into one without data.
@@ -148,7 +167,8 @@ func (i Inspector) isEntryCleared(request *block.Request) bool {
 		if tableOffset == 0 || request.Offset < tableOffset || length <= 0 {
 			continue
 		}
-		written, stored := copyPrefix(request, int(length)), i.read(request.Offset, length)
+		written, stored := make([]byte, length), i.read(request.Offset, length)
+		block.GatherBuffers(written, request.Buffers)
 		for offset := 0; offset+qcow2EntrySize <= len(stored); offset += qcow2EntrySize {
 			if entry := binary.BigEndian.Uint64(written[offset:]); entry != binary.BigEndian.Uint64(stored[offset:]) && !isDataEntry(entry) {
 				return true
@@ -156,32 +176,4 @@ func (i Inspector) isEntryCleared(request *block.Request) bool {
 		}
 	}
 	return false
-}
-
-// mayOvertakeJobStart is false for the tables and new clusters of qcow2, which are mostly unchanged too, but are written singly.
-func (i Inspector) mayOvertakeJobStart(request *block.Request) bool {
-	isCopy := request.Operation == block.Write && request.Length > i.clusterSize || request.Operation == block.WriteZeroes && !i.IsQCOW2()
-	return isCopy && i.isSelfCopy(request)
-}
-
-// isSelfCopy reports whether a modification has at least one chunk, and leaves most sectors of the first unchanged.
-// The source's guest may have written the others since the job read them.
-func (i Inspector) isSelfCopy(request *block.Request) bool {
-	if request.Length < chunkSize {
-		return false
-	}
-	written, stored, unchangedSize := copyPrefix(request, chunkSize), i.read(request.Offset, chunkSize), 0
-	for offset := 0; offset < len(stored); offset += base.SectorSize {
-		if bytes.Equal(written[offset:][:base.SectorSize], stored[offset:][:base.SectorSize]) {
-			unchangedSize += base.SectorSize
-		}
-	}
-	return unchangedSize > chunkSize/2
-}
-
-// copyPrefix returns the first length bytes that a modification stores, padded with zeros.
-func copyPrefix(request *block.Request, length int) []byte {
-	prefix := make([]byte, length)
-	block.GatherBuffers(prefix, request.Buffers)
-	return prefix
 }

@@ -2,10 +2,10 @@ package blockjob
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
 )
 
@@ -22,14 +22,11 @@ func newWrite(offset int64, data []byte) *block.Request {
 	return &block.Request{Operation: block.Write, Offset: offset, Length: int64(len(data)), Buffers: [][]byte{data}}
 }
 
-func TestCopyOfAChunkThatTheGuestKeepsWritingStartsAJob(t *testing.T) {
-	image := make([]byte, chunkSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(image) // It cannot fail.
-	for changedSize, expected := range map[int]bool{0: true, 4096: true, chunkSize / 2: false, chunkSize: false} {
-		data := slices.Clone(image)
-		clear(data[:changedSize])
-		if isJobStart := inspectImage(image).isJobStart(newWrite(0, data)); isJobStart != expected {
-			t.Errorf("a write that changes %d bytes starts a job: %t, expected %t", changedSize, isJobStart, expected)
+func TestChunkAtTheStartIsACopyWhateverItsData(t *testing.T) {
+	inspector, data := inspectImage(make([]byte, 2*chunkSize)), slices.Repeat([]byte{7}, chunkSize)
+	for request, expected := range map[*block.Request]Risk{newWrite(0, data): RiskCopy, newWrite(chunkSize, data): RiskChunk, newWrite(0, data[1:]): RiskNone} {
+		if risk := inspector.Classify([]*block.Request{request}); risk != expected {
+			t.Errorf("a write of %d bytes at offset %d has risk %d, expected %d", request.Length, request.Offset, risk, expected)
 		}
 	}
 }
@@ -56,8 +53,8 @@ func TestRequestsOfAGuestAreNeitherRefusedNorDelayed(t *testing.T) {
 		{"write of a new table", qcow2, newWrite(freeOffset, make([]byte, clusterSize))},
 		{"new entry in the first table", qcow2, newWrite(tableOffset, grownTable)},
 	} {
-		if risk := inspectImage(test.image).Classify([]*block.Request{test.request}); risk != RiskNone {
-			t.Errorf("%s has risk %d, expected none", test.name, risk)
+		if risk := inspectImage(test.image).Classify([]*block.Request{test.request}); (Watch{}).MustWait(risk, false, []base.Source{{}}) {
+			t.Errorf("%s has risk %d, and waits for a silent source", test.name, risk)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 type Watch struct {
 	// AtOpen is from before the destination could receive any state.
 	AtOpen []base.Source `json:"at_open"`
-	// IsStreamLive is false if the state may come from a file or a pipe, for which the source can stop before that open.
+	// IsStreamLive is false if the source may have stopped before that open, as it can if it migrates into a file or a pipe.
 	IsStreamLive bool `json:"is_stream_live"`
 	// AtActivation is from the destination's last read of a qcow2 header, which follows the arrival of the state.
 	AtActivation []base.Source `json:"at_activation"`
@@ -32,7 +32,7 @@ func (w Watch) Check(atArrival, current []base.Source) error {
 		return before.Incarnation != 0 && before.Incarnation == after.Incarnation && before.FlushCount == after.FlushCount
 	}
 	switch {
-	case w.IsStreamLive && slices.EqualFunc(w.AtOpen, atArrival, hasNotFlushed):
+	case w.IsStreamLive && (slices.EqualFunc(w.AtOpen, atArrival, hasNotFlushed) || slices.EqualFunc(w.AtOpen, w.AtActivation, hasNotFlushed)):
 		return errNotFlushed
 	case hasModified(w.AtActivation, current):
 		return errOutdatedTables
@@ -55,8 +55,17 @@ func hasModified(earlier, later []base.Source) bool {
 	return false
 }
 
-// MustWait reports whether a modification waits for the end of sources, or for an error of Check. A source whose last
-// request is no flush has probably not stopped. That is no proof, since a backup may read it, and qcow2 may write its header.
-func MustWait(risk Risk, isQCOW2 bool, sources []base.Source) bool {
-	return risk == RiskErasure || !isQCOW2 && slices.ContainsFunc(sources, func(source base.Source) bool { return source.IsUnflushed })
+// AreRunning reports whether each source has made a request since its last flush. That is no proof, since a backup may read a stopped one.
+func AreRunning(sources []base.Source) bool {
+	return !slices.ContainsFunc(sources, func(source base.Source) bool { return !source.IsUnflushed })
+}
+
+// MustWait reports whether a modification needs the orderly end of sources.
+func (w Watch) MustWait(risk Risk, isQCOW2 bool, sources []base.Source) bool {
+	mayHaveReadStart := func(source base.Source) bool {
+		return isQCOW2 || source.Incarnation == 0 || !slices.ContainsFunc(w.AtOpen, func(before base.Source) bool {
+			return before.Incarnation == source.Incarnation && before.StartReadCount == source.StartReadCount
+		})
+	}
+	return risk == RiskErasure || risk == RiskCopy && slices.ContainsFunc(sources, mayHaveReadStart) || risk >= RiskChunk && AreRunning(sources)
 }

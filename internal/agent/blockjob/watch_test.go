@@ -32,6 +32,7 @@ func TestOnlyAProofThatASourceRunsRefusesItsDestination(t *testing.T) {
 		"write during the wait":      {live, sources{stopped}, sources{written}, errStillWriting},
 		"write after a restart":      {live, sources{stopped}, sources{newSource("a", 2, 0, 1)}, errStillWriting},
 		"flush at the source's exit": {live, sources{stopped}, sources{newSource("a", 1, 7, 10)}, nil},
+		"flush after the activation": {Watch{AtOpen: sources{initial}, AtActivation: sources{initial}, IsStreamLive: true}, sources{newSource("a", 1, 6, 9)}, sources{newSource("a", 1, 6, 9)}, errNotFlushed},
 		"current tables":             {activated, sources{stopped}, sources{silent}, nil},
 		"outdated tables":            {activated, sources{written}, sources{written}, errOutdatedTables},
 	} {

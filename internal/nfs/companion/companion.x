@@ -475,6 +475,7 @@ struct activity {
     unsigned hyper incarnation;
     unsigned hyper flush_count;
     unsigned hyper modification_count;
+    unsigned hyper start_read_count;
     bool is_unflushed;
 };
 

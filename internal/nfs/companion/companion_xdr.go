@@ -5093,6 +5093,7 @@ type Activity struct {
 	Incarnation       uint64
 	FlushCount        uint64
 	ModificationCount uint64
+	StartReadCount    uint64
 	IsUnflushed       bool
 }
 
@@ -5140,6 +5141,16 @@ func (m *Activity) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	}
 	{
 		mSave := &m.ModificationCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.StartReadCount
 		var m uint64
 		m, nField, err = runtime.ReadUnsignedHyper(r)
 		nTotal += nField
@@ -5205,6 +5216,14 @@ func (m *Activity) WriteTo(w io.Writer) (nTotal int64, err error) {
 		}
 	}
 	{
+		m := m.StartReadCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
 		m := m.IsUnflushed
 		nField, err = runtime.WriteBool(w, m)
 		nTotal += nField
@@ -5222,6 +5241,7 @@ func (m *Activity) GetEncodedSizeBytes() (nTotal int) {
 		m := m.GuestId
 		nTotal += (len(m) + 7) &^ 3
 	}
+	nTotal += 8
 	nTotal += 8
 	nTotal += 8
 	nTotal += 8

@@ -12,14 +12,14 @@ var QueryActivityProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program
 
 // EncodeActivity converts a for the wire.
 func EncodeActivity(a base.Activity) Activity {
-	return Activity{a.HasEnded, []byte(a.GuestID), a.Incarnation, a.FlushCount, a.ModificationCount, a.IsUnflushed}
+	return Activity{a.HasEnded, []byte(a.GuestID), a.Incarnation, a.FlushCount, a.ModificationCount, a.StartReadCount, a.IsUnflushed}
 }
 
 // Decode is the inverse of EncodeActivity.
 func (a Activity) Decode() base.Activity {
 	return base.Activity{
 		HasEnded: a.HasEnded, GuestID: string(a.GuestId), Incarnation: a.Incarnation,
-		FlushCount: a.FlushCount, ModificationCount: a.ModificationCount, IsUnflushed: a.IsUnflushed,
+		FlushCount: a.FlushCount, ModificationCount: a.ModificationCount, StartReadCount: a.StartReadCount, IsUnflushed: a.IsUnflushed,
 	}
 }
 

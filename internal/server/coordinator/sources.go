@@ -10,8 +10,8 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
-// QuerySources asks the clients of ids about their use of file, and omits those that have ended. Without ids it asks the sources
-// of owner on client: the older members of an image, or the other processes of guestID that have a shared file open.
+// QuerySources asks the clients of ids about their use of file, and omits those that have closed it. Without ids it asks the sources
+// of owner on client: the older members of an image, or the other users of a shared file, as selectSharedSources finds them.
 func (c *Coordinator) QuerySources(
 	ctx context.Context, client metadata.Client, file base.FileID, owner, guestID string, ids []base.SourceID,
 ) ([]base.Source, error) {
@@ -19,7 +19,7 @@ func (c *Coordinator) QuerySources(
 	var err error
 	c.View(func(state *metadata.State) {
 		var evidence base.ImageEvidence
-		if evidence, err = state.GetEvidence(file, client, owner, ""); len(ids) == 0 && (!evidence.IsShared || guestID != "") {
+		if evidence, err = state.GetEvidence(file, client, owner, ""); len(ids) == 0 {
 			ids = listSourceIDs(state, file, evidence, newSourceID(client, owner))
 		}
 		isShared = evidence.IsShared
@@ -43,10 +43,26 @@ func (c *Coordinator) QuerySources(
 	if err := queries.Wait(); err != nil {
 		return nil, err
 	}
-	sources = slices.DeleteFunc(sources, func(source base.Source) bool {
-		return source.HasEnded || isShared && !source.IsSilent && source.GuestID != guestID
-	})
+	sources = slices.DeleteFunc(sources, func(source base.Source) bool { return source.HasEnded && source.Incarnation == 0 })
+	if isShared {
+		sources = selectSharedSources(sources, guestID)
+	}
 	return sources[:min(len(sources), base.MaxSourceCount)], nil
+}
+
+// selectSharedSources returns the users that have guestID, or cannot tell theirs. If none has it, any
+// guest may be the source, so their requests prove nothing, and it returns them without their Activity.
+func selectSharedSources(users []base.Source, guestID string) (sources []base.Source) {
+	hasGuestID := func(user base.Source) bool { return guestID != "" && user.GuestID == guestID }
+	isIdentified := slices.ContainsFunc(users, hasGuestID)
+	for _, user := range users {
+		if hasGuestID(user) {
+			sources = append(sources, user)
+		} else if user.IsSilent || user.HasEnded || !isIdentified && user.Incarnation != 0 {
+			sources = append(sources, base.Source{SourceID: user.SourceID})
+		}
+	}
+	return sources
 }
 
 func newSourceID(client metadata.Client, owner string) base.SourceID {

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/nbd"
+)
+
+// This file is the source's side of mirrorGuard.
+
+// killedSourceLifetime exceeds sourceEndTimeout by the time that a job's request may take to reach its destination's agent.
+const killedSourceLifetime = time.Minute
+
+type sourceKey struct {
+	imageID uint64
+	owner   string
+}
+
+// getOwnerActivity implements client.Config.GetOwnerActivity.
+func (t *attachmentTable) getOwnerActivity(imageID uint64, owner string) client.Activity {
+	for _, a := range t.listAttachments() {
+		if a.imageID == imageID && a.key.formatOwner() == owner {
+			return a.getActivity()
+		}
+	}
+	stored, _ := t.killedSources.Load(sourceKey{imageID, owner})
+	activity, _ := stored.(client.Activity)
+	return activity
+}
+
+func (a *attachment) getActivity() (activity client.Activity) {
+	countRequests := func(operation block.Operation) uint64 { return uint64(a.counters[operation].requestCount.Load()) }
+	commandLine, _ := readCommandLine(a.key.Peer.PID) // It is empty once the peer exits.
+	p := classifyProgram(strings.Split(commandLine, "\x00"))
+	if activity.GuestID = p.uuid; a.disk == nil && !a.isClosed.Load() && (p.isSystemQEMU || commandLine == "") {
+		activity.Incarnation, activity.FlushCount, activity.IsUnflushed = a.incarnation, countRequests(block.Flush), a.isUnflushed.Load()
+		activity.ModificationCount = countRequests(block.Write) + countRequests(block.Discard) + countRequests(block.WriteZeroes)
+		activity.StartReadCount = a.readOrder.StartCount.Load()
+	}
+	return activity
+}
+
+// observeRequestsLocked returns the requests of a system QEMU that may start now, and submits the others later.
+func (d nbdDevice) observeRequestsLocked(requests []*block.Request) []*block.Request {
+	a := d.attachment
+	for _, request := range requests {
+		if request.Operation != block.Write || request.Offset != 0 { // With lazy refcounts, qcow2 writes its header after the last flush.
+			a.isUnflushed.Store(request.Operation != block.Flush)
+		}
+	}
+	admitted, deferred := a.readOrder.Split(requests)
+	if deferred != nil {
+		go func() {
+			a.readOrder.Wait()
+			d.Submit(deferred)
+		}()
+	}
+	return admitted
+}
+
+func (d nbdDevice) ListRegions(ctx context.Context, offset, length int64) ([]nbd.Region, nbd.Errno) {
+	d.attachment.readOrder.Wait()
+	return d.resendGuard.ListRegions(ctx, offset, length)
+}
