@@ -181,3 +181,12 @@ func TestMigratedGuestWritesAfterAFaultAtTheSwitchover(t *testing.T) {
 		}
 	}
 }
+
+func TestMigratedGuestErasesItsDiskAfterItsSourceHostHasShutDown(t *testing.T) {
+	s, source, destination := startMigratedScenario(t)
+	source.quit()
+	testcluster.WaitUntil(t, "the source has detached", func() bool { return readMetric(t, s.Agents[0], "fencefs_agent_attachments") == 0 })
+	s.Agents[0].Kill()
+	destination.execute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"))
+	destination.requireNoDiskError()
+}

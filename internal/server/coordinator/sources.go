@@ -90,15 +90,18 @@ func listSourceIDs(state *metadata.State, file base.FileID, evidence base.ImageE
 }
 
 // queryActivity returns nil if the client of id has not answered, and is not silent yet.
-// A silent one counts until it expires, because its QEMU may outlive its agent.
+// A silent one with an open or an attachment counts until it expires, because its QEMU may outlive its agent.
 func (c *Coordinator) queryActivity(ctx context.Context, file base.FileID, id base.SourceID) *base.Activity {
 	var client metadata.Client
+	var isAttached bool
 	c.View(func(state *metadata.State) {
 		client, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: id.Host, Owner: id.Instance})
+		isAttached = slices.ContainsFunc(state.ListOpens(file), func(open metadata.Open) bool { return open.Client == client.ID && open.Owner == id.Owner }) ||
+			slices.ContainsFunc(state.GetOwnership(file).Attachments, func(other metadata.Attachment) bool { return other.Host == id.Host && other.Owner == id.Owner })
 	})
 	untilSilent := c.config.RecallTimeout - c.GetSilenceTime(client.ID)
 	if client.ID == 0 || untilSilent <= 0 {
-		return &base.Activity{HasEnded: client.ID == 0, IsSilent: true}
+		return &base.Activity{HasEnded: client.ID == 0 || !isAttached, IsSilent: true}
 	}
 	ctx, cancel := context.WithTimeout(ctx, untilSilent)
 	defer cancel()
