@@ -12,7 +12,8 @@ The missing fact is whether the source has stopped. NBD does not show it, so eve
 | Acknowledge the zeroing, defer it, and refuse once the source reads | Exact for a raw image, but acknowledged requests would have to survive a crash outside the retention log. Not built |
 | Refuse a first modification that zeroes sector 0 | Covers only a raw image with `discard=unmap`, and refuses a guest whose first request after a migration is `mkfs` |
 | Recognize the start of a job, wait 5 s for the source's end, and otherwise revoke the destination | The first design, which the next sections describe |
-| **Refuse on a proof that the source runs, and otherwise let a job's start wait** | [Chosen](#asking-the-source) |
+| Refuse on a proof that the source runs, and otherwise let a job's start wait | [The second design](#asking-the-source) |
+| **The same, but only for the source's orderly end, and for at most 5 s** | [Chosen](#what-a-second-model-tester-found) |
 
 **What a job's start looks like**, with QEMU 7.2:
 
@@ -94,4 +95,40 @@ Keeping the old data until the source ends would remove the remaining [known iss
 
 **Results** with QEMU 7.2: seven qcow2 layouts in two discard modes, and a shared raw disk, are refused before the take. With a flush placed just before the job, the qcow2 jobs wait and erase nothing.
 
-**Cost.** The open, the first modification and a qcow2 activation each make one call through the leader to the source's agent; a qcow2 take makes one more. It is not measured.
+**Cost.** The open, the first modification and a qcow2 activation each make one call through the leader to the source's agent; a qcow2 take makes one more.
+
+## What a second model tester found
+
+A test with QEMU 7.2 showed each of these first. They are in `test/agent/mirror_races_test.go`.
+
+| Defect | Fix |
+|---|---|
+| A job's delayed first write was not refused once the guest had overwritten and flushed that chunk, because it was recognized by its data | It is recognized by its offset. `blockjob.ReadOrder` makes the source answer that read first, so no later chunk overtakes it. That needs no answer from the source, and replaced the comparison of data |
+| A waiting zeroing was released when the source was killed | It needs the source's `NBD_CMD_DISC`. QEMU drains a job's requests before it closes a disk |
+| The job of an idle guest waited for good | The timeout of 5 s is back. It also bounds the case in which the job's connection breaks and the source then quits |
+| A shared image was erased without a common UUID | Any other QEMU then counts as its source |
+| A LUKS disk was erased: QEMU writes its zeros as data, behind the header | The inspector reads the payload's offset |
+| A migration through a file and `-incoming defer` was refused at its first write, because the source had stopped before the open | Without libvirt the missing flush counts only if the source ran at the open |
+| With the timeout, a source that had closed the image still counted while its host was silent | The leader checks that it is attached |
+
+An ordinary migration survived a kill of the leader, the source or either agent, and a cut of the source's host, at the switchover.
+
+| Idea | Result |
+|---|---|
+| Refuse every erasure beside a source at once | The same losses remain, since a request can arrive after the source's end, and a guest's `mkfs` would fail under libvirt |
+| Acknowledge and defer a job's writes, or give the image back at the source's next write | qcow2 flushes between the steps of an allocation, so they must be saved, and the source's cached refcounts are then outdated |
+| Report the source's reads and queries of holes, instead of ordering them | Fails if its agent dies meanwhile |
+| Record a qcow2 source's first write after the activation in the log | It would close the remaining loss, in which that source's agent dies. It adds a log entry to each downtime. Not built |
+
+**Cost.** These are medians of 40 migrations of an idle guest with `late-block-activate`, timed around the monitor's `cont` and a `qemu-io` write of 4 KiB, each including about 0.8 ms for the monitor.
+Three alternating runs per version shared 32 cores with a load of 65-110, on the storage of `test/agent`, so only large differences count.
+
+| ms | First design (80510e9) | Second design | Now |
+|---|---|---|---|
+| Raw, first write | 9.9; 6.2; 8.6 | 11.0; 8.6; 9.2 | 9.0; 6.4; 7.7 |
+| qcow2, `cont` | 4.2; 3.4; 3.6 | 5.6; 6.5; 5.4 | 5.3; 5.6; 6.2 |
+| qcow2, first write | 9.9; 8.3; 10.1 | 28.0; 22.0; 21.0 | 13.4; 10.1; 12.0 |
+
+The last column comes from later runs, beside which the first design took 8.6, 6.4 and 12.4 ms for raw, and 9.7, 7.7 and 16.0 ms for qcow2.
+The second design took a qcow2 image with one log entry, and recorded the write with another. Now one does both, and a small write to a raw disk asks nobody. About 2 ms remain at each of qcow2's two steps.
+If the source's agent has just died, a step that asks it waits up to `recall_timeout`.
