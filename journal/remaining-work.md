@@ -75,9 +75,19 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 5. Every deletion copies home all of an image's extents again, and searches them for zeros, even where the layer has no page. A later deletion restarts that pass.
 6. An operation on a sole archive member that is down waits 15 s before it fails.
 
+## Snapshots in the commands and on the hosts
+
+See [snapshot-differences](decisions/snapshot-differences.md).
+
+1. Not built: `image flatten`, `image du`, `snapshot spread`, and the space of each snapshot in its listing.
+2. Not tested: a booted guest; a snapshot over vhost-user or a socket of `agent attach`; an old image with `@` in its name; a difference during a failover or a cleanup, or without direct I/O; a killed `import-diff`.
+3. A difference sends one command for each extent, and for each run of a new extent, one at a time. It is not measured on a large, fragmented image.
+4. `--all` groups only guests with a `-uuid`, and a guest with more than 16 disks fails. An NBD client of a snapshot needs a leader to reconnect.
+5. The unit's landing record has a layer's handle, but its checker ignores that, so it takes the clones of one template for one file.
+6. Plain I/O through the new dispatch is not timed. It gained one comparison for each command, and two loads for each flush.
+
 ## What snapshots must respect
 
 - The observer of each table that a restore needs calls `requiredChange.addFile`, or replies do not wait for the archive.
-- The refusal of a tool, in `connection.OpenDevice`, should name snapshots.
 - Migrations to version 7 go in `State.migrateToVersion7`.
 - `ring.MaxSize` is 2 PiB, `store.MaxSize` 1 PiB, and `IsSizeFixed` refuses growth. Every change of a ring's data goes through `sequencer.appendChanges`.

@@ -111,22 +111,27 @@ type Image struct {
 	Host string `json:"host"`
 	// IsPinned means that only Host may write.
 	IsPinned bool `json:"pinned"`
+	IsClone  bool `json:"clone"`
+	// Parent is the IMAGE@SNAP of a clone, until that snapshot is deleted.
+	Parent string `json:"parent"`
 }
 
 // ImageDetails says who holds an image and what it is waiting for.
 type ImageDetails struct {
 	Image
-	ID          base.FileID  `json:"id"`
-	Units       []string     `json:"units"`
-	Attachments []Attachment `json:"attachments"`
-	Layouts     []Layout     `json:"layouts"`
-	WaitingFor  []string     `json:"waiting_for"`
+	ID            base.FileID  `json:"id"`
+	Units         []string     `json:"units"`
+	Attachments   []Attachment `json:"attachments"`
+	Layouts       []Layout     `json:"layouts"`
+	WaitingFor    []string     `json:"waiting_for"`
+	SnapshotCount int          `json:"snapshot_count"`
 }
 
 // ImageVersion is the same in two answers of WatchImage only if the image was not written between them.
 type ImageVersion struct {
-	ID     base.FileID `json:"id"`
-	Change uint64      `json:"change"`
+	ID         base.FileID `json:"id"`
+	Change     uint64      `json:"change"`
+	IsSnapshot bool        `json:"snapshot,omitempty"`
 }
 
 // RelocationProgress is the state of an image after one batch of its relocation.

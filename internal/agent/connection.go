@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/rawsocket"
@@ -113,7 +114,7 @@ func (s *server) listImages(ctx context.Context) ([]string, error) {
 }
 
 func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Properties, error) {
-	key, err := c.parseName(name)
+	key, err := c.resolveName(ctx, name)
 	if err != nil {
 		return nbd.Properties{}, err
 	}
@@ -131,7 +132,7 @@ func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Prope
 }
 
 func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, error) {
-	key, err := c.parseName(name)
+	key, err := c.resolveName(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +141,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
 	if errors.Is(err, client.ErrInUse) && options.RequireConsistentReads {
 		return nil, fmt.Errorf("image %q is being written, so a copy would be inconsistent; "+
-			"stop its writer (see 'fencefs image info'), or read it anyway with the export name %q", key.Image, key.Image+tagSeparator+string(RoleReadOnly))
+			"copy a snapshot (see 'fencefs snapshot create'), stop its writer (see 'fencefs image info'), or read it anyway with the export name %q", key.Image, key.Image+tagSeparator+string(RoleReadOnly))
 	}
 	if lost := c.server.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume an NBD disk; its requests fail", err)
@@ -172,8 +173,12 @@ func (c *connection) parseName(name string) (attachmentKey, error) {
 }
 
 func explainMissingImage(image string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case strings.Contains(image, admin.SnapshotSeparator):
+		return fmt.Errorf("snapshot %.255q does not exist; see 'fencefs snapshot list'", image)
+	default:
 		return fmt.Errorf("image %.255q does not exist; see 'fencefs image list'", image)
 	}
-	return err
 }

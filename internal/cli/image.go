@@ -16,12 +16,12 @@ import (
 )
 
 func newImageCommand() *cobra.Command {
-	parent := newParentCommand("image", "Create, inspect, copy and move images",
-		newImageCreateCommand(), newImageListCommand(), newImageImportCommand())
+	parent := newParentCommand("image", "Create, inspect, copy, clone and move images",
+		newImageCreateCommand(), newImageListCommand(), newImageImportCommand(), newImageImportDiffCommand(), newImageCloneCommand())
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
-		newImageAllowRestoreCommand(),
+		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -95,6 +95,10 @@ func printImageDetails(t *table, image admin.ImageDetails) {
 	t.addRow("Name:", image.Name)
 	t.addRow("Size:", fmt.Sprintf("%s (%d bytes)", formatBytes(image.SizeBytes), image.SizeBytes))
 	t.addRow("Allocated:", formatBytes(image.AllocatedBytes))
+	if image.IsClone {
+		t.addRow("Clone of:", cmp.Or(image.Parent, deletedParentText))
+	}
+	t.addRow("Snapshots:", image.SnapshotCount)
 	t.addRow("Home unit:", image.HomeUnit)
 	t.addRow("Units:", strings.Join(image.Units, ", "))
 	t.addRow("Holder:", describeHolder(image.Image))

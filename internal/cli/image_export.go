@@ -34,26 +34,31 @@ FILE can be - for standard output. Only the exit status then tells that the copy
 	allowWrites := command.Flags().Bool("allow-writes", false, "accept a copy whose parts are from different times")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		return s.writeOutput(s.arguments[1], *overwrite, func(output io.Writer, file *os.File) error {
-			export := func(ctx context.Context) error { return s.exportImage(ctx, s.arguments[0], output, file) }
-			if *allowWrites {
-				return export(ctx)
+			export := func(ctx context.Context, _ admin.ImageVersion) error {
+				return s.exportImage(ctx, s.arguments[0], output, file)
 			}
-			return s.runWhileUnchanged(ctx, s.arguments[0], export)
+			if *allowWrites {
+				return export(ctx, admin.ImageVersion{})
+			}
+			return s.runWhileUnchanged(ctx, s.arguments[0], "stop or freeze its guest, export a snapshot, or pass --allow-writes for an inconsistent copy", export)
 		})
 	})
 }
 
-// runWhileUnchanged calls run, and fails if the image is written before run has returned.
-func (s *session) runWhileUnchanged(ctx context.Context, name string, run func(context.Context) error) error {
+// runWhileUnchanged calls run, and fails if the image is written before run has returned. remedy completes that error.
+func (s *session) runWhileUnchanged(ctx context.Context, name, remedy string, run func(context.Context, admin.ImageVersion) error) error {
 	initial, err := admin.WatchImage.Call(ctx, s.client, admin.NameRequest{Name: name})
 	if err != nil {
 		return err
+	}
+	if initial.IsSnapshot {
+		return run(ctx, initial)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	running, markFinished := context.WithCancel(ctx)
 	defer markFinished()
 	group.Go(func() (err error) {
-		if err = run(ctx); err == nil {
+		if err = run(ctx, initial); err == nil {
 			markFinished()
 		}
 		return err
@@ -64,7 +69,7 @@ func (s *session) runWhileUnchanged(ctx context.Context, name string, run func(c
 			if current, err := admin.WatchImage.Call(ctx, s.client, admin.NameRequest{Name: name}); err != nil {
 				return err
 			} else if current != initial {
-				return fmt.Errorf("image %q was written during the export; stop or freeze its guest, export a snapshot, or pass --allow-writes for an inconsistent copy", name)
+				return fmt.Errorf("image %q was written during the export; %s", name, remedy)
 			}
 		}
 		return nil

@@ -105,6 +105,12 @@ func (o importOptions) checkLength(path string, length int64) error {
 	}
 }
 
+// getImportInstance is the same for every import to name. Dialing with it ends
+// the session of a killed import, whose temporary image can then be deleted.
+func getImportInstance(name string) string {
+	return fmt.Sprintf("%s%.8x-", admin.ImportPrefix, sha256.Sum256([]byte(name)))
+}
+
 // importImage calls fill with a temporary image for byteCount bytes, and renames that.
 func (s *session) importImage(ctx context.Context, name string, byteCount int64, options importOptions, fill func(*client.File, transfer.ProgressFunc) error) (err error) {
 	rename := admin.RenameImageRequest{NewName: name, Overwrite: options.overwrite, Force: options.force != nil && *options.force}
@@ -112,9 +118,7 @@ func (s *session) importImage(ctx context.Context, name string, byteCount int64,
 	if err != nil {
 		return err
 	}
-	// The instance is the same for every import to name. Dialing with it ends
-	// the session of a killed import, whose temporary image can then be deleted.
-	instance := fmt.Sprintf(".import-%.8x-", sha256.Sum256([]byte(name)))
+	instance := getImportInstance(name)
 	rename.Name = instance + rand.Text()[:8]
 	defer func() {
 		if err != nil {
@@ -177,6 +181,7 @@ func quoteQEMUPath(path string) string {
 // copied if the final rename would be refused. It reports whether the replaced image is shared.
 func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageRequest, temporaryPrefix string) (isShared bool, err error) {
 	name := rename.NewName
+	nameErr := admin.CheckNewImageName(name)
 	images, err := admin.ListImages.Call(ctx, s.client, admin.Empty{})
 	for _, image := range images {
 		switch {
@@ -185,12 +190,20 @@ func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageReq
 		case image.Name == name && !rename.Overwrite:
 			return false, fmt.Errorf("image %q already exists; pass --overwrite to replace it", name)
 		case image.Name == name:
-			isShared = image.IsShared
+			isShared, nameErr = image.IsShared, s.checkNoSnapshots(ctx, name)
 		case strings.HasPrefix(image.Name, temporaryPrefix):
 			s.discardImage(ctx, image.Name)
 		}
 	}
-	return isShared, err
+	return isShared, cmp.Or(err, nameErr)
+}
+
+// checkNoSnapshots ignores a failed listing, because the rename checks again.
+func (s *session) checkNoSnapshots(ctx context.Context, name string) error {
+	if snapshots, _ := admin.ListSnapshots.Call(ctx, s.client, admin.NameRequest{Name: name}); len(snapshots) > 0 {
+		return fmt.Errorf("image %q has snapshots; delete them first with 'fencefs snapshot purge', or choose another name", name)
+	}
+	return nil
 }
 
 // discardImage deletes a temporary image if it can. Otherwise the next import to the same name does.

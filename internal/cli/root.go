@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"unicode/utf8"
@@ -48,7 +49,7 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 	root.SetFlagErrorFunc(newUsageError)
 
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newBootstrapCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
-	addGroup(root, "Administration:", newImageCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
+	addGroup(root, "Administration:", newImageCommand(), newSnapshotCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
 	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
 	root.AddCommand(newBenchHostCommand())
 	return root
@@ -74,9 +75,12 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 	return command
 }
 
-// checkArguments requires exactly the arguments that the command's Use line names.
+// checkArguments requires exactly the arguments that the command's Use line names. The last repeats if it ends with an ellipsis.
 func checkArguments(command *cobra.Command, arguments []string) error {
 	expected := strings.Fields(command.Use)[1:]
+	if last := len(expected) - 1; last >= 0 && strings.HasSuffix(expected[last], "...") {
+		expected = append(expected[:last], slices.Repeat([]string{strings.TrimSuffix(expected[last], "...")}, max(1, len(arguments)-last))...)
+	}
 	switch {
 	case len(arguments) < len(expected) && !strings.HasPrefix(expected[len(arguments)], "["):
 		return newUsageError(command, fmt.Errorf("missing argument %s", expected[len(arguments)]))
@@ -95,7 +99,8 @@ func checkArguments(command *cobra.Command, arguments []string) error {
 // checkNameEncoding refuses the names that JSON would change into another name.
 func checkNameEncoding(placeholders, arguments []string) error {
 	for index, argument := range arguments {
-		if strings.HasSuffix(placeholders[index], "NAME") && !utf8.ValidString(argument) {
+		isName := strings.HasSuffix(placeholders[index], "NAME") || strings.HasPrefix(placeholders[index], "IMAGE")
+		if isName && !utf8.ValidString(argument) {
 			return fmt.Errorf("%s %q is not valid UTF-8", placeholders[index], argument)
 		}
 	}

@@ -30,7 +30,7 @@ func VisitChanges(ctx context.Context, image, older *client.File, visit func(cha
 	return nil
 }
 
-// ExportDiff writes the difference stream from older, which may be nil, to image. It omits the end record after an error.
+// ExportDiff writes the difference stream from older, which may be nil, to image. FinishDiff must follow.
 func ExportDiff(ctx context.Context, destination io.Writer, header DiffHeader, image, older *client.File, reportProgress ProgressFunc) error {
 	writer := newDiffWriter(destination, header)
 	writeRun := func(offset, length int64, data []byte) error {
@@ -48,7 +48,7 @@ func ExportDiff(ctx context.Context, destination io.Writer, header DiffHeader, i
 	if err != nil {
 		return err
 	}
-	return writer.finish()
+	return writer.output.Flush()
 }
 
 // splitAtZeros calls visit for each run of a range, with nil for zero blocks. If data is nil, the range is one such run.

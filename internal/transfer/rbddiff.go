@@ -66,9 +66,10 @@ func (w diffWriter) writeRecord(offset, length int64, data []byte) error {
 	return err
 }
 
-func (w diffWriter) finish() error {
-	_ = w.output.WriteByte(tagEnd)
-	return w.output.Flush()
+// FinishDiff writes the end record, without which every reader refuses the stream.
+func FinishDiff(output io.Writer) error {
+	_, err := output.Write([]byte{tagEnd})
+	return err
 }
 
 // DiffReader decodes a difference stream. Its memory does not depend on the stream.

@@ -30,7 +30,8 @@ func TestDiffStreamSurvivesEncoding(t *testing.T) {
 	var stream bytes.Buffer
 	writer := newDiffWriter(&stream, header)
 	require.NoError(t, splitAtZeros(100, header.Size-100, expected[100:], writer.writeRecord))
-	require.NoError(t, writer.finish())
+	require.NoError(t, writer.output.Flush())
+	require.NoError(t, FinishDiff(&stream))
 	if limit := len(expected) - 16<<10; stream.Len() > limit {
 		t.Errorf("the stream has %d bytes, expected at most %d without the zero blocks", stream.Len(), limit)
 	}

@@ -92,7 +92,7 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 	defer listener.Close()
 	for expected, arguments := range map[string][]string{
 		"did you mean 'fencefs status'?":          {"stats"},
-		`unknown command "clone"`:                 {"image", "clone"},
+		`unknown command "merge"`:                 {"image", "merge"},
 		"missing argument NAME":                   {"image", "import", "disk.raw"},
 		`unexpected argument "extra"`:             {"status", "extra"},
 		`"size" not set`:                          {"image", "create", "vm1"},

@@ -327,6 +327,17 @@ struct disk_result {
     bool has_hashed_serial;
 };
 
+const MAX_SNAPSHOT_COUNT = 256;
+
+typedef string snapshot_name<MAX_NAME_LENGTH>;
+
+/* The snapshots of an image, oldest first. For a snapshot, the others of its image. */
+struct snapshots_result {
+    status status;
+    bool is_snapshot;
+    snapshot_name names<MAX_SNAPSHOT_COUNT>;
+};
+
 const MAX_CHALLENGE_LENGTH = 1024;
 
 struct challenge_arguments {
@@ -540,5 +551,6 @@ program COMPANION_PROGRAM {
         evidence_result GET_EVIDENCE(evidence_arguments) = 70;
         status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;
         status_result USE_RESTORE_PERMISSION(attach_arguments) = 72;
+        snapshots_result LIST_SNAPSHOTS(disk_arguments) = 80;
     } = 1;
 } = 543581542;

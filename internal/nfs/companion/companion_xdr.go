@@ -3291,6 +3291,153 @@ done:
 
 const DiskResultEncodedSizeBytes = 8
 
+const MAX_SNAPSHOT_COUNT = 256
+
+// Type definition "snapshot_name".
+
+type SnapshotName = string
+
+func ReadSnapshotName(r io.Reader) (m string, nTotal int64, err error) {
+	var nField int64
+	m, nField, err = runtime.ReadASCIIString(r, 255)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+func WriteSnapshotName(w io.Writer, m string) (nTotal int64, err error) {
+	var nField int64
+	nField, err = runtime.WriteASCIIString(w, 255, m)
+	nTotal += nField
+	if err != nil {
+		goto done
+	}
+done:
+	return
+}
+
+func GetSnapshotNameEncodedSizeBytes(m string) (nTotal int) {
+	nTotal += (len(m) + 7) &^ 3
+	return
+}
+
+// Type definition "snapshots_result".
+
+type SnapshotsResult struct {
+	Status     Status
+	IsSnapshot bool
+	Names      []string
+}
+
+func (m *SnapshotsResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsSnapshot
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Names
+		var m []string
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 256 {
+			err = fmt.Errorf("size of %d elements exceeds snapshots_result.names's maximum of 256 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			mParent := &m
+			var m string
+			m, nField, err = runtime.ReadASCIIString(r, 255)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+			*mParent = append(*mParent, m)
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SnapshotsResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsSnapshot
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Names
+		if uint(len(m)) > 256 {
+			err = fmt.Errorf("size of %d elements exceeds snapshots_result.names's maximum of 256 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = runtime.WriteASCIIString(w, 255, m)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *SnapshotsResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	nTotal += 4
+	{
+		m := m.Names
+		nTotal += 4
+		for _, m := range m {
+			nTotal += (len(m) + 7) &^ 3
+		}
+	}
+	return
+}
+
 const MAX_CHALLENGE_LENGTH = 1024
 
 // Type definition "challenge_arguments".
@@ -5606,6 +5753,7 @@ type CompanionProgram interface {
 	CompanionV1GetEvidence(context.Context, *EvidenceArguments) (*EvidenceResult, error)
 	CompanionV1RecordGuestDisks(context.Context, *GuestDisksArguments) (*StatusResult, error)
 	CompanionV1UseRestorePermission(context.Context, *AttachArguments) (*StatusResult, error)
+	CompanionV1ListSnapshots(context.Context, *DiskArguments) (*SnapshotsResult, error)
 }
 
 func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32, uint32, io.ReadCloser, func(int) io.Writer) (rpcv2.AcceptedReplyData, error) {
@@ -6615,6 +6763,34 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					return nil, errProc
 				}
 				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 80:
+				var a0 DiskArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1ListSnapshots(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

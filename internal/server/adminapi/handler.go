@@ -82,6 +82,7 @@ func NewHandler(config Config) http.Handler {
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.AllowRestore, leader.allowRestore)
 	addQuery(r, admin.WatchImage, leader.watchImage)
+	addSnapshotEndpoints(r)
 
 	addQuery(r, admin.ListHosts, leader.listHosts)
 	addQuery(r, admin.GetStockHostLogin, leader.getStockHostLogin)

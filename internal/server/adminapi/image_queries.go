@@ -40,6 +40,8 @@ func (l leader) describeImage(name string, file metadata.File) admin.Image {
 		AttachedHosts:  listAttachedHosts(l.state, file),
 		Host:           file.Image.Host,
 		IsPinned:       file.Image.Pinned,
+		IsClone:        file.IsClone(),
+		Parent:         l.getParentName(file),
 	}
 }
 
@@ -66,9 +68,10 @@ func (l leader) getImage(_ context.Context, request admin.NameRequest) (admin.Im
 		return admin.ImageDetails{}, err
 	}
 	return admin.ImageDetails{
-		Image: l.describeImage(request.Name, file),
-		ID:    file.ID,
-		Units: convertSlice(l.state.ListFileUnits(file), l.getUnitName),
+		Image:         l.describeImage(request.Name, file),
+		ID:            file.ID,
+		SnapshotCount: len(l.state.ListSnapshots(file.ID)),
+		Units:         convertSlice(l.state.ListFileUnits(file), l.getUnitName),
 		Attachments: convertSlice(l.state.ListAttachments(file.ID), func(attachment metadata.Attachment) admin.Attachment {
 			return admin.Attachment{ID: attachment.ID, Host: attachment.Host, State: getAttachmentState(attachment)}
 		}),

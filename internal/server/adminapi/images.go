@@ -3,7 +3,6 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -25,8 +24,11 @@ const (
 
 func (l leader) lookupImage(name string) (metadata.File, error) {
 	file, err := l.state.Lookup(metadata.RootID, name)
-	if errors.Is(err, metadata.ErrNotFound) || err == nil && file.Type != metadata.TypeRegular {
+	switch {
+	case errors.Is(err, metadata.ErrNotFound) || err == nil && file.Type != metadata.TypeRegular:
 		return file, admin.NewNotFoundError("image", name)
+	case err == nil && file.IsSnapshot():
+		return metadata.File{}, fmt.Errorf("%q is a snapshot, not an image; see 'fencefs snapshot --help'", name)
 	}
 	return file, err
 }
@@ -94,6 +96,9 @@ func explainExistingImage(err error, name string) error {
 }
 
 func (l leader) createImage(_ context.Context, request admin.CreateImageRequest) error {
+	if err := l.checkNewImageName(request.Name); err != nil {
+		return err
+	}
 	command := metadata.CreateImage{
 		Directory: metadata.RootID,
 		Name:      request.Name,
@@ -101,9 +106,7 @@ func (l leader) createImage(_ context.Context, request admin.CreateImageRequest)
 		Shared:    request.IsShared,
 		Pinned:    request.IsPinned,
 		Placement: metadata.Placement{ExtentSize: request.ExtentSizeBytes, Striped: request.IsStriped},
-	}
-	if request.Verifier != 0 {
-		command.Verifier = (*metadata.Verifier)(binary.BigEndian.AppendUint64(nil, request.Verifier))
+		Verifier:  encodeVerifier(request.Verifier),
 	}
 	return explainExistingImage(propose(l, command), request.Name)
 }
@@ -177,7 +180,7 @@ func (l leader) checkShrink(ctx context.Context, file metadata.File, request adm
 
 func (l leader) renameImage(ctx context.Context, request admin.RenameImageRequest) error {
 	source, err := l.lookupImage(request.Name)
-	if err != nil {
+	if err := cmp.Or(err, l.checkNewImageName(request.NewName)); err != nil {
 		return err
 	}
 	if _, err := l.lookupImage(request.NewName); err == nil && !request.Overwrite && request.NewName != request.Name {
@@ -255,7 +258,10 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 }
 
 func (l leader) watchImage(ctx context.Context, request admin.NameRequest) (admin.ImageVersion, error) {
-	file, err := l.lookupImage(request.Name)
+	file, err := l.lookupImageOrSnapshot(request.Name)
+	if err == nil && file.IsSnapshot() {
+		return admin.ImageVersion{ID: file.ID, IsSnapshot: true}, nil
+	}
 	if err == nil {
 		file, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "export", file.ID, metadata.WatchFile{File: file.ID})
 	}

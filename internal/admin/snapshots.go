@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/config"
+)
+
+// The operations on snapshots. A request names a snapshot as IMAGE@SNAP.
+var (
+	CreateSnapshots = Endpoint[CreateSnapshotsRequest, Empty]{"/v1/snapshot/create", true}
+	// ListSnapshots returns the snapshots of an image, oldest first.
+	ListSnapshots = Endpoint[NameRequest, []Snapshot]{"/v1/snapshot/list", true}
+	// PlanSnapshots returns the groups that give every image a snapshot with a name, which has no IMAGE@.
+	PlanSnapshots  = Endpoint[NameRequest, []CreateSnapshotsRequest]{"/v1/snapshot/plan", true}
+	DeleteSnapshot = Endpoint[SnapshotRequest, Empty]{"/v1/snapshot/delete", false}
+	RenameSnapshot = Endpoint[RenameSnapshotRequest, Empty]{"/v1/snapshot/rename", false}
+	// RollBackImage is not repeated, because a guest may have started after the first attempt.
+	RollBackImage = Endpoint[SnapshotRequest, Empty]{"/v1/snapshot/rollback", false}
+	CloneSnapshot = Endpoint[CloneSnapshotRequest, Empty]{"/v1/image/clone", true}
+	// ListClones returns the direct clones of a snapshot, or of any snapshot that an image has had.
+	ListClones = Endpoint[NameRequest, []Image]{"/v1/image/children", true}
+)
+
+const (
+	// SnapshotSeparator divides IMAGE@SNAP. No snapshot has it in its name, and no new image.
+	SnapshotSeparator = "@"
+	// ImportPrefix begins the name of the temporary image of an import.
+	ImportPrefix = ".import-"
+)
+
+// SplitSnapshotName divides IMAGE@SNAP. Without a separator, snapshot is empty.
+func SplitSnapshotName(name string) (image, snapshot string) {
+	if index := strings.LastIndex(name, SnapshotSeparator); index >= 0 {
+		return name[:index], name[index+len(SnapshotSeparator):]
+	}
+	return name, ""
+}
+
+// JoinSnapshotName is the inverse of SplitSnapshotName.
+func JoinSnapshotName(image, snapshot string) string { return image + SnapshotSeparator + snapshot }
+
+// CheckSnapshotName validates the name of a new snapshot of image.
+func CheckSnapshotName(image, name string) error {
+	if name == "" || strings.Contains(name, SnapshotSeparator) {
+		return fmt.Errorf("snapshot name %q is empty or contains %q", name, SnapshotSeparator)
+	}
+	return base.CheckImageName(JoinSnapshotName(image, name))
+}
+
+// CheckNewImageName refuses a name that looks like a snapshot's. Earlier releases allowed it, so an existing image can keep one.
+func CheckNewImageName(name string) error {
+	if strings.Contains(name, SnapshotSeparator) {
+		return fmt.Errorf("image name %q contains %q, which is reserved for snapshots; choose another name", name, SnapshotSeparator)
+	}
+	return nil
+}
+
+// CreateSnapshotsRequest takes the snapshots of a group of images at one moment.
+type CreateSnapshotsRequest struct {
+	Names []string `json:"names"`
+	// Verifier is as in CreateImageRequest.
+	Verifier uint64 `json:"verifier"`
+}
+
+// Validate implements config.File.
+func (r CreateSnapshotsRequest) Validate(v *config.Validator) {
+	v.Require(len(r.Names) > 0, "names is empty")
+	for _, name := range r.Names {
+		_, snapshot := SplitSnapshotName(name)
+		v.Require(snapshot != "", "%q names no snapshot; use IMAGE@SNAP", name)
+		checkImageName(v, name)
+	}
+}
+
+// SnapshotRequest deletes a snapshot, or rolls its image back.
+type SnapshotRequest struct {
+	Name string `json:"name"`
+	// Force ends the users of the snapshot or of the image instead of being refused.
+	Force bool `json:"force,omitempty"`
+}
+
+// RenameSnapshotRequest renames a snapshot. NewName has no IMAGE@.
+type RenameSnapshotRequest struct {
+	Name    string `json:"name"`
+	NewName string `json:"new_name"`
+}
+
+// CloneSnapshotRequest creates all of CloneNames, or none.
+type CloneSnapshotRequest struct {
+	Name       string   `json:"name"`
+	CloneNames []string `json:"clone_names"`
+	// Verifier is as in CreateImageRequest.
+	Verifier uint64 `json:"verifier"`
+}
+
+// Validate implements config.File.
+func (r CloneSnapshotRequest) Validate(v *config.Validator) {
+	v.Require(len(r.CloneNames) > 0, "clone_names is empty")
+	for _, name := range r.CloneNames {
+		checkImageName(v, name)
+	}
+}
+
+// Snapshot is one snapshot of an image.
+type Snapshot struct {
+	// Name has no IMAGE@.
+	Name       string      `json:"name"`
+	ID         base.FileID `json:"id"`
+	SizeBytes  uint64      `json:"size_bytes"`
+	CreateTime time.Time   `json:"create_time"`
+	CloneCount int         `json:"clone_count"`
+}

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/transfer"
+)
+
+// difference is two open states of an image. older is nil for zeros.
+type difference struct {
+	header       transfer.DiffHeader
+	newer, older *client.File
+}
+
+// changedRange is one row of 'image diff'.
+type changedRange struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+	// IsZero is set for some of the ranges that now read as zeros.
+	IsZero bool `json:"zero"`
+}
+
+func addFromSnapshotFlag(command *cobra.Command) *string {
+	return command.Flags().String("from-snap", "", "compare with snapshot `SNAP` of the same image, instead of with zeros")
+}
+
+// runWithDifference calls run with a snapshot or an image, and fails if that is written meanwhile.
+func (s *session) runWithDifference(ctx context.Context, name, fromSnapshot string, run func(context.Context, difference) error) error {
+	return s.runWhileUnchanged(ctx, name, "stop its guest, or use a snapshot", func(ctx context.Context, version admin.ImageVersion) error {
+		imageName, d := name, difference{header: transfer.DiffHeader{FromSnapshot: fromSnapshot}}
+		if version.IsSnapshot {
+			imageName, d.header.ToSnapshot = admin.SplitSnapshotName(name)
+		}
+		return s.runWithClient(ctx, "", func(connection *client.Client) (err error) {
+			if d.older, err = openSnapshot(ctx, connection, imageName, fromSnapshot); err != nil {
+				return err
+			}
+			if d.newer, err = connection.Open(ctx, name, client.OpenOptions{ReadOnly: true, ExpectedID: uint64(version.ID)}); err != nil {
+				return err
+			}
+			d.header.Size = d.newer.Size()
+			return run(ctx, d)
+		})
+	})
+}
+
+// openSnapshot returns nil for an empty snapshotName.
+func openSnapshot(ctx context.Context, connection *client.Client, imageName, snapshotName string) (file *client.File, err error) {
+	if snapshotName == "" {
+		return file, nil
+	}
+	if err := admin.CheckSnapshotName(imageName, snapshotName); err != nil {
+		return nil, err
+	}
+	name := admin.JoinSnapshotName(imageName, snapshotName)
+	file, err = connection.Open(ctx, name, client.OpenOptions{ReadOnly: true})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = admin.NewNotFoundError("snapshot", name)
+	}
+	return file, err
+}
+
+func newImageDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "diff IMAGE@SNAP",
+		Short:   "List the ranges that have changed since an earlier snapshot",
+		Long:    "It reads no data. Without @SNAP it compares the image itself, which must not be written meanwhile.",
+		Example: "  fencefs image diff --from-snap monday vm1@tuesday",
+	}
+	fromSnapshot := addFromSnapshotFlag(command)
+	return newQueryCommand(command, func(ctx context.Context, s *session) ([]changedRange, error) {
+		ranges := []changedRange{}
+		err := s.runWithDifference(ctx, s.arguments[0], *fromSnapshot, func(ctx context.Context, d difference) error {
+			return transfer.VisitChanges(ctx, d.newer, d.older, func(changes []client.Region, _ int64) error {
+				for _, change := range changes {
+					ranges = appendChangedRange(ranges, changedRange{change.Offset, change.Length, change.IsHole})
+				}
+				return nil
+			})
+		})
+		return ranges, err
+	}, func(t *table, ranges []changedRange) {
+		t.addRow("OFFSET", "LENGTH", "TYPE")
+		for _, r := range ranges {
+			t.addRow(r.Offset, r.Length, map[bool]string{false: "data", true: "zero"}[r.IsZero])
+		}
+	})
+}
+
+func appendChangedRange(ranges []changedRange, next changedRange) []changedRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].IsZero == next.IsZero && ranges[last].Offset+ranges[last].Length == next.Offset {
+		ranges[last].Length += next.Length
+		return ranges
+	}
+	return append(ranges, next)
+}
+
+func newImageExportDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-diff IMAGE@SNAP FILE",
+		Short: "Write the changes since an earlier snapshot as a stream",
+		Long: `The format is 'rbd diff v1', which 'image import-diff' and Ceph's rbd read. Without
+--from-snap the stream has all data. FILE can be - for standard output.`,
+		Example: "  fencefs image export-diff --from-snap monday vm1@tuesday vm1-tuesday.diff",
+	}
+	fromSnapshot := addFromSnapshotFlag(command)
+	overwrite := command.Flags().Bool("overwrite", false, "replace FILE if it exists")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		progress := newProgressBar(s.stderr, "exporting "+s.arguments[0])
+		defer progress.finish()
+		return s.writeOutput(s.arguments[1], *overwrite, func(output io.Writer, _ *os.File) error {
+			err := s.runWithDifference(ctx, s.arguments[0], *fromSnapshot, func(ctx context.Context, d difference) error {
+				return transfer.ExportDiff(ctx, output, d.header, d.newer, d.older, progress.update)
+			})
+			if err != nil {
+				return err
+			}
+			return transfer.FinishDiff(output) // Only now is the image known to have stayed unchanged.
+		})
+	})
+}
+
+func newImageImportDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import-diff FILE IMAGE",
+		Short: "Apply a stream of 'image export-diff' or 'rbd export-diff' to an image",
+		Long: `IMAGE must not be in use, and must equal the snapshot that the stream starts from.
+A stream without one creates IMAGE, or fills one that is all zeros. The snapshot that
+the stream ends with is created once all data is saved. FILE can be - for standard input.
+
+After a failure, roll IMAGE back to the first snapshot and repeat the command.`,
+		Example: "  rbd export-diff --from-snap a vm1@b - | fencefs image import-diff - vm1",
+	}
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		input, err := openInput(ctx, s.arguments[0])
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		stream, err := transfer.NewDiffReader(input)
+		if err != nil {
+			return err
+		}
+		return diffImport{s, stream, s.arguments[1]}.run(ctx)
+	})
+}
+
+// diffImport is one execution of 'image import-diff'.
+type diffImport struct {
+	*session
+	stream *transfer.DiffReader
+	name   string
+}
+
+func (d diffImport) run(ctx context.Context) error {
+	toSnapshot := d.stream.ToSnapshot
+	if toSnapshot != "" {
+		if err := admin.CheckSnapshotName(d.name, toSnapshot); err != nil {
+			return fmt.Errorf("the stream ends with a snapshot that cannot be created: %w", err)
+		}
+	}
+	switch snapshots, err := admin.ListSnapshots.Call(ctx, d.client, admin.NameRequest{Name: d.name}); {
+	case isNotFound(err) && d.stream.FromSnapshot == "":
+		return d.createImage(ctx)
+	case err != nil:
+		return err
+	case slices.ContainsFunc(snapshots, func(snapshot admin.Snapshot) bool { return snapshot.Name == toSnapshot }):
+		return fmt.Errorf("snapshot %q already exists, and the stream ends with it", admin.JoinSnapshotName(d.name, toSnapshot))
+	}
+	err := d.runWithClient(ctx, getImportInstance(d.name), func(connection *client.Client) error { return d.updateImage(ctx, connection) })
+	d.releaseImage(ctx)
+	return err
+}
+
+func (d diffImport) createImage(ctx context.Context) error {
+	if d.stream.Size == 0 {
+		return errors.New("the stream describes an image of 0 bytes")
+	}
+	err := d.importImage(ctx, d.name, d.stream.Size, importOptions{}, func(image *client.File, reportProgress transfer.ProgressFunc) error {
+		return transfer.ImportDiff(ctx, image, d.stream, reportProgress)
+	})
+	if err != nil {
+		return err
+	}
+	return d.createSnapshot(ctx)
+}
+
+// updateImage holds the image from the comparison to the snapshot, so that nobody else writes it in between.
+func (d diffImport) updateImage(ctx context.Context, connection *client.Client) error {
+	older, err := openSnapshot(ctx, connection, d.name, d.stream.FromSnapshot)
+	if err != nil {
+		return fmt.Errorf("the stream starts from snapshot %q: %w", d.stream.FromSnapshot, err)
+	}
+	image, err := connection.Open(ctx, d.name, client.OpenOptions{Exclusive: true, RequireWritable: true})
+	if err != nil {
+		return err
+	}
+	size := transfer.GetImageSize(d.stream.Size)
+	switch err := transfer.CheckEqual(ctx, image, older); {
+	case !image.HasAttachment():
+		return fmt.Errorf("image %q is shared, so other hosts could write it during the import", d.name)
+	case size < image.Size():
+		return fmt.Errorf("image %q has %d bytes, and the stream would shrink it to %d; import a full stream into a new image", d.name, image.Size(), size)
+	case errors.Is(err, transfer.ErrDifferent) && older == nil:
+		return fmt.Errorf("image %q has data, and the stream starts from no snapshot; import it into a new image", d.name)
+	case errors.Is(err, transfer.ErrDifferent):
+		return fmt.Errorf("image %q differs from snapshot %q, which the stream starts from; to discard its changes, %s", d.name, d.stream.FromSnapshot, d.describeUndo())
+	case err != nil:
+		return err
+	}
+	if err := d.writeImage(ctx, image, size); err != nil {
+		return fmt.Errorf("%w; image %q may have a part of the stream, so %s", err, d.name, d.describeUndo())
+	}
+	return d.createSnapshot(ctx)
+}
+
+func (d diffImport) writeImage(ctx context.Context, image *client.File, size int64) error {
+	if err := image.Truncate(ctx, size); err != nil { // It also takes the image, unless another attachment has since the Open.
+		return err
+	}
+	progress := newProgressBar(d.stderr, "importing "+d.name)
+	defer progress.finish()
+	return transfer.ImportDiff(ctx, image, d.stream, progress.update)
+}
+
+func (d diffImport) describeUndo() string {
+	if d.stream.FromSnapshot == "" {
+		return "delete it"
+	}
+	return "run: fencefs snapshot rollback " + quoteForShell(admin.JoinSnapshotName(d.name, d.stream.FromSnapshot))
+}
+
+func (d diffImport) createSnapshot(ctx context.Context) error {
+	if d.stream.ToSnapshot == "" {
+		return nil
+	}
+	if err := d.createSnapshots(ctx, admin.JoinSnapshotName(d.name, d.stream.ToSnapshot)); err != nil {
+		return fmt.Errorf("image %q has all data of the stream, but not its snapshot %q: %w", d.name, d.stream.ToSnapshot, err)
+	}
+	return nil
+}
+
+// releaseImage renames the image to its own name, which ends its assignment to the administrator.
+// That fails if a guest has opened it since, and then the guest's host has it.
+func (d diffImport) releaseImage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_, _ = admin.RenameImage.Call(ctx, d.client, admin.RenameImageRequest{Name: d.name, NewName: d.name})
+}

@@ -1,0 +1,204 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/metadata"
+)
+
+func addSnapshotEndpoints(r router) {
+	addQuery(r, admin.ListSnapshots, leader.listSnapshots)
+	addQuery(r, admin.PlanSnapshots, leader.planSnapshots)
+	addQuery(r, admin.ListClones, leader.listClones)
+	addChange(r, admin.CreateSnapshots, leader.createSnapshots)
+	addChange(r, admin.DeleteSnapshot, leader.deleteSnapshot)
+	addChange(r, admin.RenameSnapshot, leader.renameSnapshot)
+	addChange(r, admin.RollBackImage, leader.rollBackImage)
+	addChange(r, admin.CloneSnapshot, leader.cloneSnapshot)
+}
+
+// encodeVerifier returns nil for 0.
+func encodeVerifier(value uint64) *metadata.Verifier {
+	if value == 0 {
+		return nil
+	}
+	return (*metadata.Verifier)(binary.BigEndian.AppendUint64(nil, value))
+}
+
+// lookupImageOrSnapshot prefers an image whose name contains the separator.
+func (l leader) lookupImageOrSnapshot(name string) (metadata.File, error) {
+	file, err := l.state.Lookup(metadata.RootID, name)
+	if errors.Is(err, metadata.ErrNotFound) || err == nil && file.Type != metadata.TypeRegular {
+		if _, snapshot := admin.SplitSnapshotName(name); snapshot != "" {
+			return l.lookupSnapshot(name)
+		}
+		return file, admin.NewNotFoundError("image", name)
+	}
+	return file, err
+}
+
+func (l leader) lookupSnapshot(name string) (metadata.File, error) {
+	imageName, snapshotName := admin.SplitSnapshotName(name)
+	if snapshotName == "" {
+		return metadata.File{}, newError(http.StatusBadRequest, "%q names no snapshot; use IMAGE@SNAP", name)
+	}
+	image, err := l.lookupImage(imageName)
+	if err != nil {
+		return image, err
+	}
+	file, isFound := l.state.FindSnapshot(metadata.SnapshotSpec{Image: image.ID, Name: snapshotName})
+	if !isFound {
+		return file, admin.NewNotFoundError("snapshot", name)
+	}
+	return file, nil
+}
+
+// checkNewImageName accepts the name of an existing image, which the change replaces or reports.
+func (l leader) checkNewImageName(name string) error {
+	if _, err := l.lookupImage(name); err == nil {
+		return nil
+	}
+	if err := admin.CheckNewImageName(name); err != nil {
+		return newError(http.StatusBadRequest, "%v", err)
+	}
+	return nil
+}
+
+func (l leader) listSnapshots(_ context.Context, request admin.NameRequest) ([]admin.Snapshot, error) {
+	image, err := l.lookupImage(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return convertSlice(l.state.ListSnapshots(image.ID), func(snapshot metadata.Snapshot) admin.Snapshot {
+		return admin.Snapshot{
+			Name: snapshot.Name, ID: snapshot.ID, SizeBytes: snapshot.Size, CreateTime: snapshot.CreateTime.Time().UTC(),
+			CloneCount: len(l.state.ListClones(snapshot.ID)),
+		}
+	}), nil
+}
+
+// planSnapshots puts the images of a guest in one group. It omits a group whose images all have the snapshot.
+func (l leader) planSnapshots(_ context.Context, request admin.NameRequest) ([]admin.CreateSnapshotsRequest, error) {
+	if err := admin.CheckSnapshotName("IMAGE", request.Name); err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	groups, indexesByGuest := []admin.CreateSnapshotsRequest{}, map[string]int{}
+	for name, file := range l.scanImages {
+		if !file.IsImage || strings.HasPrefix(name, admin.ImportPrefix) {
+			continue
+		}
+		guestID := findGuestID(l.state.ListAttachments(file.ID))
+		if _, hasGroup := indexesByGuest[guestID]; !hasGroup || guestID == "" {
+			indexesByGuest[guestID], groups = len(groups), append(groups, admin.CreateSnapshotsRequest{})
+		}
+		group := &groups[indexesByGuest[guestID]]
+		group.Names = append(group.Names, admin.JoinSnapshotName(name, request.Name))
+	}
+	isMissing := func(name string) bool {
+		_, err := l.lookupSnapshot(name)
+		return err != nil
+	}
+	return slices.DeleteFunc(groups, func(group admin.CreateSnapshotsRequest) bool { return !slices.ContainsFunc(group.Names, isMissing) }), nil
+}
+
+func findGuestID(attachments []metadata.Attachment) (guestID string) {
+	for _, attachment := range attachments {
+		if attachment.IsInUse() {
+			guestID = cmp.Or(guestID, attachment.GuestID)
+		}
+	}
+	return guestID
+}
+
+func (l leader) createSnapshots(ctx context.Context, request admin.CreateSnapshotsRequest) error {
+	var specs []metadata.SnapshotSpec
+	for _, name := range request.Names {
+		imageName, snapshotName := admin.SplitSnapshotName(name)
+		image, err := l.lookupImage(imageName)
+		switch {
+		case err != nil:
+			return err
+		case !image.IsImage:
+			return fmt.Errorf("image %q is shared, and only an image with a single writer can have snapshots", imageName)
+		case slices.ContainsFunc(specs, func(spec metadata.SnapshotSpec) bool { return spec.Image == image.ID }):
+			return newError(http.StatusBadRequest, "image %q is in the group twice", imageName)
+		}
+		specs = append(specs, metadata.SnapshotSpec{Image: image.ID, Name: snapshotName})
+	}
+	return l.CreateSnapshots(ctx, specs, encodeVerifier(request.Verifier))
+}
+
+func (l leader) deleteSnapshot(ctx context.Context, request admin.SnapshotRequest) error {
+	snapshot, err := l.lookupSnapshot(request.Name)
+	if err == nil {
+		err = l.retryWhileInUse(ctx, snapshot.ID, func() error { return l.DeleteSnapshot(ctx, snapshot.ID, request.Force) })
+	}
+	if errors.Is(err, metadata.ErrInUse) {
+		return fmt.Errorf("%w; stop its reader first, or pass --force", err)
+	}
+	return err
+}
+
+func (l leader) renameSnapshot(ctx context.Context, request admin.RenameSnapshotRequest) error {
+	snapshot, err := l.lookupSnapshot(request.Name)
+	if err != nil {
+		return err
+	}
+	return l.retryWhileInUse(ctx, snapshot.ID, func() error { return l.RenameSnapshot(ctx, snapshot.ID, request.NewName) })
+}
+
+func (l leader) rollBackImage(ctx context.Context, request admin.SnapshotRequest) error {
+	snapshot, err := l.lookupSnapshot(request.Name)
+	if err != nil {
+		return err
+	}
+	rollBack := func() error { return l.RollBack(ctx, snapshot.ID, request.Force) }
+	if request.Force { // The rollback revokes the attachments itself, so a refused one ends no guest.
+		return rollBack()
+	}
+	imageName, _ := admin.SplitSnapshotName(request.Name)
+	return l.changeUnusedImage(ctx, imageName, false, rollBack)
+}
+
+func (l leader) cloneSnapshot(ctx context.Context, request admin.CloneSnapshotRequest) error {
+	snapshot, err := l.lookupSnapshot(request.Name)
+	if err != nil {
+		return err
+	}
+	var specs []metadata.CloneSpec
+	for _, name := range request.CloneNames {
+		if err := l.checkNewImageName(name); err != nil {
+			return err
+		}
+		specs = append(specs, metadata.CloneSpec{Name: name, Verifier: encodeVerifier(request.Verifier)})
+	}
+	return l.CloneSnapshot(ctx, snapshot.ID, specs)
+}
+
+func (l leader) listClones(_ context.Context, request admin.NameRequest) ([]admin.Image, error) {
+	file, err := l.lookupImageOrSnapshot(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	clones := convertSlice(l.state.ListClones(file.ID), func(clone metadata.File) admin.Image { return l.describeImage(clone.Image.Name, clone) })
+	slices.SortFunc(clones, func(a, b admin.Image) int { return cmp.Compare(a.Name, b.Name) })
+	return clones, nil
+}
+
+// getParentName returns "" unless file is a clone of a snapshot that still exists.
+func (l leader) getParentName(file metadata.File) string {
+	parent, isFound := l.state.FindCloneParent(file)
+	if !isFound {
+		return ""
+	}
+	image, _ := l.state.GetFile(parent.ImageID)
+	return admin.JoinSnapshotName(image.Image.Name, parent.Name)
+}
