@@ -28,7 +28,7 @@ It is on ([decision](decisions/metadata-archive.md)).
 
 | Condition for the default | State |
 |---|---|
-| No slower than `log` through a pair | Not met: the shared disk saturates. [ring-speed](decisions/ring-speed.md) has the next steps |
+| No slower than `log` through a pair | On disks, met in most short runs, but not on one VM whose disk slowed. Three alternating runs of full length are missing. On tmpfs, not met: 2-3 µs more per write, and twice the p99 of `curlew-peak`. [ring-speed](decisions/ring-speed.md) has the figures and the misses. Only the tests of package `ring` reach relocation, which needs a full log of 256 MiB |
 | CI with the ring as the default | Every suite has passed with it once, the race detector, `test/migration` and `test/interop` included |
 | 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other met an error of the checker, which is fixed |
 | The promise checker on ext4 and XFS | 11 runs of 75 s with 523 faults of units were clean |
