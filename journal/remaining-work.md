@@ -50,9 +50,9 @@ It is on for every ring pair ([decision](decisions/record-replication.md)).
 
 ## The agent
 
-The non-test code of `internal/agent` has about 6,850 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 476, the table of resent writes 287 and the log of stalls 136; all three are new.
-The guard refuses a destination only on a proof, but a [recognition of requests](decisions/mirror-onto-its-source.md#asking-the-source) still selects what waits; keeping the old data until the source ends would replace it.
-Its calls to the source's agent add to each NBD handoff of a QEMU, which is not timed. Only its author has tried to break it.
+The non-test code of `internal/agent` has about 7,000 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 618, the table of resent writes 287 and the log of stalls 136; all three are new.
+Two losses are open. A qcow2 source's writes since the destination's activation are known only to its agent; [a log entry](decisions/mirror-onto-its-source.md#what-a-second-model-tester-found) would record them. A placed managed save needs [a file time or a watch](decisions/saved-memory.md#the-last-four-cases).
+The guard's last design has been tried only by its author, and only with QEMU 7.2.
 
 ## The layer engine
 

@@ -71,7 +71,7 @@ Its log has the reason, but `virsh save` to another path gives the same one, and
 
 | Case | Outcome |
 |---|---|
-| A placed managed save | A trace of every hook call showed that libvirt's state file still exists at `stopped`, with the job `save`. Only then is a save recorded. `virsh save` to another path gave the same calls and state, so that remainder is in the fault model. The file's change time against the job's start would tell them apart, but only by a clock |
+| A placed managed save | A trace of every hook call showed that libvirt's state file still exists at `stopped`, with the job `save`. Only then is a save recorded. `virsh save` to another path gave the same calls and state, so that remainder is a known issue. It is not in the fault model, because the file's change time against the job's start would tell them apart, although only by a clock, and so would a watch on the directory, which the agent may not read |
 | `device_add` | Refused after all. `image allow-restore` was no way out beside a pending read-only disk, so the socket of `attach --incoming` now needs no handoff on an image without a guest |
 | `loadvm` without rings | In the fault model: it equals a reboot |
 | A shared disk before version 7 | In the fault model: it equals a migration from an agent of 0.3.0 |
