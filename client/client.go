@@ -39,6 +39,7 @@ type Client struct {
 	modifiedRanges sync.Map // An *extentio.Map by base.FileID, which the mutex of that inode guards.
 
 	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
+	presenter        savedWritesPresenter
 	counters         counters
 	replayFailureLog rate.Sometimes
 	runningCallCount atomic.Int32 // Calls whose run has not returned.
@@ -124,16 +125,17 @@ func (c *Client) start(ctx context.Context) (err error) {
 
 func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err error) {
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers:        c.config.Servers,
-		ObserveServers: c.config.ObserveServers,
-		TLS:            c.config.TLS,
-		Dial:           c.config.DialServer,
-		Owner:          c.config.Instance,
-		Handler:        serverEvents{c},
-		Attachments:    serverEvents{c},
-		History:        history,
-		StoreHistory:   c.storeHistory,
-		Logger:         c.config.Logger,
+		Servers:            c.config.Servers,
+		ObserveServers:     c.config.ObserveServers,
+		TLS:                c.config.TLS,
+		Dial:               c.config.DialServer,
+		Owner:              c.config.Instance,
+		Handler:            serverEvents{c},
+		Attachments:        serverEvents{c},
+		History:            history,
+		StoreHistory:       c.storeHistory,
+		PresentSavedWrites: c.startPresentingSavedWrites,
+		Logger:             c.config.Logger,
 	})
 	if err != nil {
 		return err

@@ -16,9 +16,9 @@ import (
 func (n *inode) forgetLayout(fileRange base.FileRange) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.invalidateRoles() // It retires the saved writes, which the next call would drop.
 	n.invalidateExtents(fileRange)
 	n.cancelBackgroundWork()
-	n.invalidateRoles()
 }
 
 // cancelBackgroundWork follows the loss of cached extents. It ends the prefetch, and leaves the deferred discards allocated.

@@ -114,11 +114,11 @@ func (n *inode) adoptCurrentEpoch() error {
 	}
 	n.links.Clear()
 	if n.epoch != current {
+		n.invalidateRoles()
 		n.epoch, n.recovery.regranted = current, nil
 		n.log.ChangeEpoch(!n.log.IsEmpty())
 		n.cache.Reset()
 		n.unnamedGrant = nil
-		n.invalidateRoles()
 		n.cancelBackgroundWork()
 	}
 	return nil

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
@@ -18,7 +17,8 @@ import (
 
 // A third-party unit issues no flush receipts, and the leader's stamp dates its disk only to the
 // second, or to the start of a server outage. So an inode keeps the checksums of its latest saved
-// writes there, and reads them back before it uses a new session (safety rule 13).
+// writes there, presents them to the leader after a restart of the target, and reads
+// them back before it uses a new session (safety rule 13).
 
 const (
 	maxSavedWriteCount = 64
@@ -39,7 +39,7 @@ type savedWrite struct {
 func computeSectorChecksums(data []byte) []uint32 {
 	checksums := make([]uint32, 0, len(data)/base.SectorSize)
 	for sector := range slices.Chunk(data, base.SectorSize) {
-		checksums = append(checksums, crc32.ChecksumIEEE(sector))
+		checksums = append(checksums, base.ComputeSectorChecksum(sector))
 	}
 	return checksums
 }

@@ -46,6 +46,8 @@ func TestHostDetectsTheRollbackOfAThirdPartyUnit(t *testing.T) {
 	target.Settings.DataDirectory = oldDirectory
 	target.Start()
 	require.NoError(t, cluster.Servers[0].Resume())
+	cluster.WaitForWarning("lacks saved writes of hosts")
+	cluster.RunCLI("unit", "recheck", "--trust-disk", "plain")
 
 	for _, file := range []testFile{reading, laterZeroed, overlapped} {
 		require.ErrorIs(t, file.tryRead(), client.ErrDataLost)

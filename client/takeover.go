@@ -118,7 +118,8 @@ func (n *inode) retakeImage(file *File) error {
 // invalidateRoles follows the loss of a layout, which no longer protects what the Files know about their attachments,
 // nor that their runs of discards still read as zeros.
 func (n *inode) invalidateRoles() {
-	n.holder, n.rollback.writes = nil, nil
+	n.holder = nil
+	n.retireSavedWrites()
 	for _, file := range n.files {
 		file.attachment.isCurrent, file.run = false, sequentialRun{}
 	}

@@ -205,7 +205,11 @@ func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
 		}
 	}
 	// The holder may have written without a LAYOUTCOMMIT, and other caches must notice.
-	if file, found := s.files.Get(layout.File); found && len(ranges) > 0 {
+	file, found := s.files.Get(layout.File)
+	if found && len(ranges) > 0 {
 		s.storeModified(&file)
+	}
+	if found && len(layout.Write) > 0 { // At any return, the holder stops watching the file's saved writes.
+		s.recordUnstampedLayout(file, layout)
 	}
 }

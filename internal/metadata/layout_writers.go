@@ -11,7 +11,8 @@ import (
 
 func (s *State) recordsWriters() bool { return s.GetClusterVersion() >= base.ClusterVersion7 }
 
-// ListWitnessLayouts returns the layouts whose holders may have a later receipt of unit than the log. It scans all layouts.
+// ListWitnessLayouts returns the layouts whose holders may have a later receipt of unit than the log, or on a third-party
+// unit a later write than its stamp. It scans all layouts.
 func (s *State) ListWitnessLayouts(unit base.UnitID) (layouts []Layout) {
 	var keys []base.Key
 	for _, client := range s.ListKeyHolders() {
@@ -20,7 +21,7 @@ func (s *State) ListWitnessLayouts(unit base.UnitID) (layouts []Layout) {
 		}
 	}
 	for key, fence := range s.fences.All() {
-		if fence.AwaitsReceipts && slices.Contains(fence.PendingUnits, unit) {
+		if (fence.AwaitsReceipts || s.isThirdParty(unit)) && slices.Contains(fence.PendingUnits, unit) {
 			keys = append(keys, key)
 		}
 	}

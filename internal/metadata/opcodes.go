@@ -123,6 +123,8 @@ var commandTypes = [...]commandType{
 	164: describe[RecordReceipts]().since(base.ClusterVersion7).with(TraitWakesNobody),
 	165: describe[TrustReplica]().since(base.ClusterVersion7),
 	166: describe[ConfirmUnitAddition]().since(base.ClusterVersion7),
+	167: describe[RecordTargetRestart]().since(base.ClusterVersion7),
+	168: describe[ResumeTarget]().since(base.ClusterVersion7),
 
 	175: describe[AdvanceSlot]().since(base.ClusterVersion2),
 	176: describe[CreateImageForHost]().since(base.ClusterVersion2).with(TraitWakesNobody),

@@ -169,6 +169,7 @@ func (s *State) resumeUnit(unit Unit, replicas []Replica, mirror base.ReplicaSet
 	if unit.Replicas, unit.Mirror = replicas, mirror; isOld {
 		unit.FlushCounter = 0
 	}
+	unit.Target = TargetState{} // No host can verify a write of the earlier history.
 	s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 	s.units.Set(unit.ID, unit)
 }

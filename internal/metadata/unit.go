@@ -83,6 +83,7 @@ type Unit struct {
 	// TrustedProcessID is that of the latest TrustReplica.
 	TrustedProcessID uint64         `since:"7"`
 	Conversion       ConversionMode `since:"7"`
+	Target           TargetState    `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

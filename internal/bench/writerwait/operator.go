@@ -13,7 +13,7 @@ import (
 func TrustDisks(ctx context.Context, client *admin.Client, hasLostReceipts func(host string) bool) (trustedUnits []string, err error) {
 	findings, err := admin.ListFindings.Call(ctx, client, admin.Empty{})
 	for _, finding := range findings {
-		if len(finding.AwaitedHosts) == 0 || slices.ContainsFunc(finding.AwaitedHosts, func(host string) bool { return !hasLostReceipts(host) }) {
+		if len(finding.AwaitedHosts) == 0 || len(finding.Steps) == 0 || slices.ContainsFunc(finding.AwaitedHosts, func(host string) bool { return !hasLostReceipts(host) }) {
 			continue
 		}
 		name := finding.Steps[0].Name

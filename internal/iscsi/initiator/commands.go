@@ -72,6 +72,15 @@ func (s *Session) ReadKeys(ctx context.Context) ([]base.Key, error) {
 	return keys, err
 }
 
+// ReadGeneration returns PRgeneration, which every registration raises, and a power-on resets to 0 (SPC-4 §6.15.2).
+func (s *Session) ReadGeneration(ctx context.Context) (uint32, error) {
+	data, err := s.Query(ctx, scsi.NewReserveIn(scsi.ReadKeys, math.MaxUint16), reserveInHeaderSize, math.MaxUint16)
+	if err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint32(data), nil
+}
+
 // ReadReservation returns the holder's key and the type, which is 0 without a reservation.
 func (s *Session) ReadReservation(ctx context.Context) (base.Key, scsi.ReservationType, error) {
 	list, err := s.readReservationList(ctx, scsi.ReadReservation, 16)

@@ -5,6 +5,7 @@ const MAX_OWNER_LENGTH = 1024;
 const MAX_SERVER_COUNT = 64;
 const MAX_PORTAL_COUNT = 8;
 const MAX_UNIT_COUNT = 1024;
+const MAX_SAVED_SECTOR_COUNT = 16384;
 const MAX_PREDECESSOR_COUNT = 256;
 
 enum status {
@@ -39,6 +40,8 @@ enum status {
     ERR_NO_SPACE = 14,
     /* The cluster's version lacks the procedure. At version 1, use ATTACH_IMAGE and TAKE_IMAGE. */
     ERR_UNSUPPORTED = 20,
+    /* The heartbeat has succeeded, and a third-party unit waits for PRESENT_SAVED_WRITES. */
+    ERR_WRITES_AWAITED = 15,
     /* Another attachment of the image is live. */
     ERR_IN_USE = 21,
     /* The guest's previous attachment may have left writes or requests behind. */
@@ -92,6 +95,28 @@ struct receipts_arguments {
     /* 0, or a dead key of the client or of its predecessor on the host. The witnesses cover all that was saved under it. */
     unsigned hyper ended_key;
     flush_witness witnesses<MAX_UNIT_COUNT>;
+};
+
+struct saved_sector {
+    unsigned int unit;
+    unsigned hyper offset;
+    /* CRC-32 of its 512 bytes. */
+    unsigned int checksum;
+};
+
+struct saved_writes {
+    unsigned hyper key;
+    unsigned hyper file;
+    /* The client has lost the layout since. */
+    bool is_earlier;
+    saved_sector sectors<MAX_SAVED_SECTOR_COUNT>;
+};
+
+struct saved_writes_arguments {
+    unsigned hyper client;
+    unsigned hyper key;
+    /* The first element for a key and a file counts. A file that is missing under key has no saved write since its last grant. */
+    saved_writes files<MAX_SAVED_SECTOR_COUNT>;
 };
 
 struct units_arguments {
@@ -547,6 +572,7 @@ program COMPANION_PROGRAM {
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
         status_result DECLARE_VERSION(version_arguments) = 68;
+        status_result PRESENT_SAVED_WRITES(saved_writes_arguments) = 59;
         status_result RECORD_RECEIPTS(receipts_arguments) = 69;
         evidence_result GET_EVIDENCE(evidence_arguments) = 70;
         status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;

@@ -19,6 +19,8 @@ const MAX_PORTAL_COUNT = 8
 
 const MAX_UNIT_COUNT = 1024
 
+const MAX_SAVED_SECTOR_COUNT = 16384
+
 const MAX_PREDECESSOR_COUNT = 256
 
 // Type definition "status".
@@ -85,6 +87,8 @@ const ERR_STALE_CLIENT Status = 3
 
 const ERR_UNSUPPORTED Status = 20
 
+const ERR_WRITES_AWAITED Status = 15
+
 const OK Status = 0
 
 var Status_name = map[Status]string{
@@ -105,6 +109,7 @@ var Status_name = map[Status]string{
 	8:  "ERR_RANGE_LOST",
 	3:  "ERR_STALE_CLIENT",
 	20: "ERR_UNSUPPORTED",
+	15: "ERR_WRITES_AWAITED",
 	0:  "OK",
 }
 
@@ -738,6 +743,325 @@ func (m *ReceiptsArguments) GetEncodedSizeBytes() (nTotal int) {
 	{
 		m := m.Witnesses
 		nTotal += 4 + 20*len(m)
+	}
+	return
+}
+
+// Type definition "saved_sector".
+
+type SavedSector struct {
+	Unit     uint32
+	Offset   uint64
+	Checksum uint32
+}
+
+func (m *SavedSector) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Unit
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Offset
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Checksum
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SavedSector) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Unit
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Offset
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Checksum
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const SavedSectorEncodedSizeBytes = 16
+
+// Type definition "saved_writes".
+
+type SavedWrites struct {
+	Key       uint64
+	File      uint64
+	IsEarlier bool
+	Sectors   []SavedSector
+}
+
+func (m *SavedWrites) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Key
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.IsEarlier
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Sectors
+		var m []SavedSector
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 16384 {
+			err = fmt.Errorf("size of %d elements exceeds saved_writes.sectors's maximum of 16384 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, SavedSector{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SavedWrites) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Key
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.IsEarlier
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Sectors
+		if uint(len(m)) > 16384 {
+			err = fmt.Errorf("size of %d elements exceeds saved_writes.sectors's maximum of 16384 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *SavedWrites) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	nTotal += 4
+	{
+		m := m.Sectors
+		nTotal += 4 + 16*len(m)
+	}
+	return
+}
+
+// Type definition "saved_writes_arguments".
+
+type SavedWritesArguments struct {
+	Client uint64
+	Key    uint64
+	Files  []SavedWrites
+}
+
+func (m *SavedWritesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Key
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Files
+		var m []SavedWrites
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 16384 {
+			err = fmt.Errorf("size of %d elements exceeds saved_writes_arguments.files's maximum of 16384 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, SavedWrites{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SavedWritesArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Key
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Files
+		if uint(len(m)) > 16384 {
+			err = fmt.Errorf("size of %d elements exceeds saved_writes_arguments.files's maximum of 16384 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *SavedWritesArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Files
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
 	}
 	return
 }
@@ -5749,6 +6073,7 @@ type CompanionProgram interface {
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
 	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
 	CompanionV1DeclareVersion(context.Context, *VersionArguments) (*StatusResult, error)
+	CompanionV1PresentSavedWrites(context.Context, *SavedWritesArguments) (*StatusResult, error)
 	CompanionV1RecordReceipts(context.Context, *ReceiptsArguments) (*StatusResult, error)
 	CompanionV1GetEvidence(context.Context, *EvidenceArguments) (*EvidenceResult, error)
 	CompanionV1RecordGuestDisks(context.Context, *GuestDisksArguments) (*StatusResult, error)
@@ -6653,6 +6978,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1DeclareVersion(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 59:
+				var a0 SavedWritesArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1PresentSavedWrites(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}

@@ -48,6 +48,8 @@ type Config struct {
 	History *base.HistoryID
 	// StoreHistory, if not nil, runs before the first request to a leader of a new history.
 	StoreHistory func(HistoryChange) error
+	// PresentSavedWrites, if not nil, follows each heartbeat with companion.ERR_WRITES_AWAITED. It must not block.
+	PresentSavedWrites func()
 	// ObserveServers, if not nil, receives each new list of the servers' addresses. It must not block.
 	ObserveServers func(addresses []string)
 	Logger         *slog.Logger
@@ -208,6 +210,8 @@ func (c *Connection) sendHeartbeat(transport *oncrpc.Conn) error {
 		session.expire()
 	case errors.Is(err, companion.ERR_KEY_REVOKED):
 		c.config.Handler.RevokeKey(key, err)
+	case errors.Is(err, companion.ERR_WRITES_AWAITED) && c.config.PresentSavedWrites != nil:
+		c.config.PresentSavedWrites()
 	case errors.Is(err, companion.ERR_NOT_LEADER), errors.Is(err, oncrpc.ErrClosed):
 		return err
 	case c.servers.needsRefresh():

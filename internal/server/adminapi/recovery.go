@@ -112,11 +112,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Loss = "nothing, unless the disk is a copy or a snapshot: then the writes after it"
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
 	case units.WaitForHosts:
-		finding.AwaitedHosts = l.Units.ListAwaitedHosts(unit)
-		finding.Cause = fmt.Sprintf("replica %s has rebooted, and hosts %q, which wrote to it, have not shown that its disk is current", name, finding.AwaitedHosts)
-		finding.Remedy = "reconnect those hosts, which loses nothing. If they have rebooted or cannot return, assert that the disk is current"
-		finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", name)
-		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
+		l.describeWriterWait(&finding, unit)
 	case units.WaitForCredentials:
 		finding.Cause = fmt.Sprintf("the target at %s refuses its CHAP user or secret", wait.Replica.Portal)
 		finding.Remedy, finding.Loss = fmt.Sprintf("repeat 'fencefs unit add %s --url URL' with the target's credentials", unit.Name), "nothing"
@@ -138,4 +134,23 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Loss = "nothing that was saved. Without an archive, the images and extents that the servers have lost"
 	}
 	return finding, true
+}
+
+func (l leader) describeWriterWait(finding *admin.Finding, unit metadata.Unit) {
+	name := unit.GetPrimary().Name
+	event := fmt.Sprintf("replica %s has rebooted", name)
+	if unit.ThirdParty {
+		name, event = unit.Name, "its target has restarted"
+	}
+	finding.AwaitedHosts = l.Units.ListAwaitedHosts(unit)
+	if hosts := l.Units.ListRefutingHosts(unit.ID); len(hosts) > 0 {
+		finding.Cause = fmt.Sprintf("its target has restarted on a disk that lacks saved writes of hosts %q", hosts)
+		finding.Remedy = fmt.Sprintf("map the unit's newest disk to LUN %d of target %s. If that is lost, run 'fencefs unit recheck --trust-disk %s'", unit.LUN, unit.TargetName, unit.Name)
+		finding.Loss = "nothing with the newest disk. Otherwise the writes after this one"
+		return
+	}
+	finding.Cause = fmt.Sprintf("%s, and hosts %q, which wrote to it, have not shown that its disk is current", event, finding.AwaitedHosts)
+	finding.Remedy = "reconnect those hosts, which loses nothing. If the wait continues or they cannot return, assert that the disk is current"
+	finding.Loss = fmt.Sprintf("nothing, unless the disk of %s is a copy or a snapshot: then the writes after it", name)
+	finding.Steps = []admin.RecoveryStep{{Action: admin.ActionTrustUnitDisk, Name: unit.Name}}
 }

@@ -146,9 +146,9 @@ func (l leader) explainUnfencedImage(id base.FileID) error {
 	return newError(http.StatusConflict, format, filePath)
 }
 
-func (l leader) recheckUnit(_ context.Context, request admin.RecheckUnitRequest) error {
+func (l leader) recheckUnit(ctx context.Context, request admin.RecheckUnitRequest) error {
 	if unit, err := l.state.LookupUnit(request.Name); err == nil && request.TrustsDisk {
-		return l.Units.TrustDisk(unit)
+		return l.Units.TrustDisk(ctx, unit)
 	}
 	err := changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
 		return metadata.LiftQuarantine{Unit: id}

@@ -114,7 +114,9 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 	}
 	if c := s.leadership.GetCoordinator(); c != nil {
 		err := s.runAsClient(c, arguments.Client, handle)
-		if err == nil {
+		if err == nil && arguments.Key != 0 && c.Units.AwaitsSavedWrites(base.Key(arguments.Key)) {
+			return &companion.StatusResult{Status: companion.ERR_WRITES_AWAITED}, nil
+		} else if err == nil {
 			return &companion.StatusResult{Status: companion.OK}, nil
 		}
 	}

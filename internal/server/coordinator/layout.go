@@ -90,7 +90,12 @@ func (c *Coordinator) CommitLayout(ctx context.Context, request metadata.Request
 func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (result metadata.ReturnResult, err error) {
 	defer c.finishRecalls(command.File)
 	if client, _ := c.GetClient(command.Client); !client.Stock || command.Mode == base.IOModeRead {
-		return metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
+		result, err = metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
+		if err == nil {
+			c.finishRecalls(command.File) // The next holder does not wait for the stamps.
+			c.Units.WaitForStamps(ctx, c.listUnitsOfFiles(command.File))
+		}
+		return result, err
 	}
 	// A stock client may still have writes in flight, so the range stays held until
 	// the units refuse them (safety rule 14). The return is logged first: any later

@@ -91,7 +91,7 @@ const (
 	WaitForTrust
 	// WaitForCredentials is a third-party unit whose target refuses the stored CHAP user or secret.
 	WaitForCredentials
-	// WaitForHosts is a rebooted replica without a mirror, which lacks the flush receipts of ListAwaitedHosts.
+	// WaitForHosts is a rebooted replica without a mirror, or a restarted third-party target, which lacks the evidence of ListAwaitedHosts.
 	WaitForHosts
 )
 
@@ -132,6 +132,8 @@ func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {
 		return Wait{WaitForTrust, primary}
 	case m.GetDiskRejection(unit.ID) != nil:
 		return Wait{WaitForLogicalUnit, primary}
+	case unit.ThirdParty && len(m.ListAwaitedHosts(unit)) > 0:
+		return Wait{WaitForHosts, primary}
 	case unit.ThirdParty:
 		return Wait{WaitForPortal, primary}
 	case status == nil && secondaryStatus != nil && unit.IsInSync(secondary) && !secondaryStatus.Mirror.IsProvenCurrent && !m.HasOldDisk(unit, secondary):

@@ -50,6 +50,8 @@ type link struct {
 	hasEndedHostSessions atomic.Bool
 	// hasAuthenticationFailed is set if the target refused the CHAP credentials of the latest login.
 	hasAuthenticationFailed atomic.Bool
+	// targetWait is not nil while a third-party unit waits for its writers.
+	targetWait atomic.Pointer[targetWait]
 	// isDiskTrusted is set from TrustDisk until the next stamp.
 	isDiskTrusted atomic.Bool
 

@@ -63,6 +63,10 @@ func (l *link) useSession(ctx context.Context, unit metadata.Unit, initiatorName
 		wait.Sleep(ctx, failureTimeout) // Each attempt may register a key on another user's logical unit.
 		return
 	}
+	if err := l.waitForTargetWriters(ctx, session, initiatorName == fenceInitiatorName); err != nil {
+		l.logFailure(ctx, "cannot use the logical unit", err)
+		return
+	}
 	use(ctx, session)
 	l.raiseFlushCounter(session.FlushReceipt().Counter)
 }

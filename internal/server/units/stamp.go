@@ -4,17 +4,29 @@ import (
 	"context"
 	"errors"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// keepStamp advances the stamp of a third-party unit every flushRecordInterval.
+// keepStamp advances the stamp of a third-party unit every flushRecordInterval, and at once after the end of a write layout.
 func (l *link) keepStamp(ctx context.Context) {
-	for wait.Sleep(ctx, flushRecordInterval) {
-		l.attemptStamp(ctx)
+	var attemptedCount uint64
+	isDue := func() bool {
+		unit, _, _ := l.getUnit(l.id)
+		return unit.Target.EndedLayoutCount != attemptedCount && l.canStamp()
+	}
+	for ctx.Err() == nil {
+		interval, cancel := context.WithTimeout(ctx, flushRecordInterval)
+		_ = l.leader.WaitUntil(interval, flushRecordInterval, isDue) // The timeout is the usual end.
+		cancel()
+		unit, _, _ := l.getUnit(l.id)
+		if ctx.Err() == nil && l.canStamp() {
+			attemptedCount = unit.Target.EndedLayoutCount
+			l.attemptStamp(ctx)
+		}
 	}
 }
 
@@ -50,12 +62,16 @@ func (l *link) advanceStamp(ctx context.Context) error {
 			return err
 		}
 	}
+	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, EndedLayoutCount: unit.Target.EndedLayoutCount}
 	block := reuselog.EncodeStamp(unit, stamp)
 	reuselog.AddMark(block, unit, l.leader.GetHistory().ID, mark)
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
 			err = l.verifyDisk(ctx, session, unit, true)
+		}
+		if err == nil && l.leader.GetClusterVersion() >= base.ClusterVersion7 {
+			command.Generation, err = session.ReadGeneration(ctx)
 		}
 		if err != nil {
 			return err
@@ -72,7 +88,10 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	if err == nil {
 		l.isDiskTrusted.Store(false)
 		l.swaps.verifiedMark.Store(&mark)
-		_, err = metastore.Propose(l.leader, metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp})
+		_, err = metastore.Propose(l.leader, command)
+		if len(unit.Target.UnstampedLayouts) > 0 {
+			l.leader.NotifyChange() // See WaitForStamps.
+		}
 	}
 	return err
 }

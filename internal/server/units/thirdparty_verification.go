@@ -23,6 +23,9 @@ func (l *link) verifySession(ctx context.Context, session *initiator.Session) er
 	if err != nil || !unit.ThirdParty {
 		return err
 	}
+	if err = l.detectRestart(ctx, session, unit); err != nil {
+		return err
+	}
 	isTrusted := l.isDiskTrusted.Load()
 	verifyDisk := func() error {
 		if err := l.verifyDisk(ctx, session, unit, isTrusted); err != nil {
@@ -80,10 +83,10 @@ func (m *Manager) GetDiskRejection(id base.UnitID) error {
 }
 
 // TrustDisk accepts the disk of a third-party unit that is refused with reuselog.ErrUnprovenDisk, until it has a new stamp,
-// or that of a unit with WaitForHosts. It overrides no evidence of an old disk.
-func (m *Manager) TrustDisk(unit metadata.Unit) error {
+// or that of a unit with WaitForHosts. It overrides no flush counter and no stamp.
+func (m *Manager) TrustDisk(ctx context.Context, unit metadata.Unit) error {
 	l, found := m.links.find(unit.ID)
-	switch wasWaiting, err := m.endWriterWait(unit); {
+	switch wasWaiting, err := m.endWriterWait(ctx, unit); {
 	case wasWaiting:
 		return err
 	case found && errors.Is(m.GetDiskRejection(unit.ID), reuselog.ErrUnprovenDisk):

@@ -48,5 +48,14 @@ func (s *workerSet[K, W]) find(key K) (W, bool) {
 	return running.worker, found
 }
 
+func (s *workerSet[K, W]) list() (workers []W) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, running := range s.workers {
+		workers = append(workers, running.worker)
+	}
+	return workers
+}
+
 // wait returns once every worker has returned.
 func (s *workerSet[K, W]) wait() { s.group.Wait() }

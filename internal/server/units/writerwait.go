@@ -1,6 +1,7 @@
 package units
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -104,8 +105,12 @@ func (l *link) trustWitnessedPrimary(unit metadata.Unit, primaryIndex int) (err 
 	return err
 }
 
-// ListAwaitedHosts returns the sorted hosts for whose flush receipts unit waits.
+// ListAwaitedHosts returns the sorted hosts for whose flush receipts or saved writes unit waits.
 func (m *Manager) ListAwaitedHosts(unit metadata.Unit) []string {
+	if l, w := m.findTargetWait(unit.ID); w != nil {
+		hosts, _ := l.listTargetWriters(w)
+		return hosts
+	}
 	if r, found := m.findPrimary(unit); found && r.haveHostsReported() {
 		return r.listAwaitedHosts(unit)
 	}
@@ -113,7 +118,10 @@ func (m *Manager) ListAwaitedHosts(unit metadata.Unit) []string {
 }
 
 // endWriterWait ends the wait of unit for its hosts until its next restart, and reports whether there was one.
-func (m *Manager) endWriterWait(unit metadata.Unit) (wasWaiting bool, err error) {
+func (m *Manager) endWriterWait(ctx context.Context, unit metadata.Unit) (wasWaiting bool, err error) {
+	if unit.ThirdParty {
+		return m.trustTarget(ctx, unit.ID)
+	}
 	r, found := m.findPrimary(unit)
 	if !found {
 		return false, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/bench"
 	"github.com/fencefs/fencefs/internal/bench/workload"
+	"github.com/fencefs/fencefs/internal/bench/writerwait"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/require"
@@ -104,6 +106,7 @@ func testOrderingAndZeroing(t *testing.T, machine lioMachine) {
 func testFenceAfterARestart(t *testing.T, machine lioMachine) {
 	target := machine.newFileTarget("restart", 32)
 	cluster := startCluster(t, target, testcluster.Options{ServerCount: 1})
+	startOperator(t, cluster, func(host string) bool { return strings.HasPrefix(host, "victim-") })
 	for _, keepsReservations := range []bool{true, false} {
 		name := fmt.Sprint("image-", keepsReservations)
 		cluster.CreateImage(name, 4*config.MiB)
@@ -136,6 +139,7 @@ func testPromisesAcrossRestarts(t *testing.T, machine lioMachine) {
 	target := machine.newFileTarget("promises", 192)
 	target.chapSecret = "0123456789abcdef"
 	cluster := startCluster(t, target, testcluster.Options{})
+	startOperator(t, cluster, func(string) bool { return true }) // The takeovers must not wait for the paused hosts.
 	w, err := workload.Load("../../faults/testdata/mixed-sizes.json",
 		"hosts=4", "units=1", "images=4", "duration_s=25", "rate_ops_per_s=150", "allocations_per_minute=20", "migrations_per_hour=1800",
 		"sync_every_writes=8", `events=[
@@ -175,6 +179,19 @@ func testPromisesAcrossRestarts(t *testing.T, machine lioMachine) {
 	if report := testcluster.CallAdmin(cluster, admin.CheckCluster, admin.Empty{}); !report.IsConsistent {
 		t.Error(report.Problems)
 	}
+}
+
+// startOperator trusts the disk of the restarted target whenever that waits only for hosts with isGivenUp, until the test ends.
+func startOperator(t *testing.T, cluster *testcluster.Cluster, isGivenUp func(host string) bool) {
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		for wait.Sleep(t.Context(), time.Second) {
+			if units, _ := writerwait.TrustDisks(t.Context(), cluster.Admin, isGivenUp); len(units) > 0 { // A failure is retried.
+				t.Logf("trusted the disks of %q", units)
+			}
+		}
+	})
 }
 
 func restartLeader(t *testing.T, cluster *testcluster.Cluster) {

@@ -60,6 +60,10 @@ def reproduce_fault(is_control):
             cluster.signal_node(name, signal.SIGCONT)
         if "--dead-host" in sys.argv:
             guest = cluster.connect_export("host1", "vm", 40)
+            if guest is None:
+                advice = cluster.run_command("recover", check=False)
+                print("the open waits:", advice)
+                return "have not shown that its disk is current" not in advice
         result, data = read_with_timeout(guest, len(expected_data), 0, 15)
         print("read after the restart:", describe_read(result, data, expected_data))
         return result == "ok" and data != expected_data
