@@ -38,6 +38,7 @@ var restrictions = []struct{ reason, importers, forbidden, allowed string }{
 	{"a unit links no other node's code", "internal/unit", "client internal/agent internal/metadata internal/server", ""},
 	{"a host reaches other nodes only over the network", "client internal/agent", "internal/metadata internal/replication internal/server internal/unit", ""},
 	{"a server reaches other nodes only over the network", "internal/server", "client internal/agent internal/unit", "internal/unit/control"},
+	{"only an upgrade needs the reuse log's writer and the inference", "internal/server/adminapi internal/server/archive internal/server/companiond internal/server/coordinator internal/server/nfsd internal/server/restore/survey", "internal/server/reusewriter internal/server/restore/inference", ""},
 }
 
 func isInTrees(directory, trees string) bool {

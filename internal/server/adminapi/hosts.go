@@ -126,6 +126,6 @@ func (l leader) removeHost(ctx context.Context, request admin.RemoveHostRequest)
 	if err := propose(l, metadata.RemoveHost{Name: request.Name}); err != nil {
 		return err
 	}
-	recordErr := l.Units.RecordHostRemoval(ctx, request.Name)
+	recordErr := l.Units.ReuseLogs.RecordHostRemoval(ctx, request.Name)
 	return cmp.Or(l.FenceHost(ctx, request.Name, "host removed"), recordErr) // Waits for the fences that the removal began.
 }

@@ -114,7 +114,7 @@ func (l leader) removeUnit(ctx context.Context, request admin.NameRequest) error
 	if err != nil {
 		return err
 	}
-	return l.Units.RemoveUnit(ctx, unit)
+	return l.Units.ReuseLogs.RemoveUnit(ctx, unit)
 }
 
 // leaveLostHomes gives another home to each of the files that waits for a unit without any of its data.

@@ -65,7 +65,7 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 		if moveCount == 0 {
 			return err
 		}
-		id = c.Units.IdentifyRelocation(relocation)
+		id = c.Units.ReuseLogs.IdentifyRelocation(relocation)
 		failure = c.copyRelocation(id, relocation)
 		defer c.confirmSources(c.BeginRead(), c.listUnitsOfFiles(command.File))
 		// The file stays blocked until the relocation ends, so only the end of the term may prevent that.
@@ -112,7 +112,7 @@ func (c *Coordinator) copyRelocation(id metadata.RelocationID, relocation metada
 	if err != nil {
 		return err
 	}
-	return c.Units.RecordMoves(ctx, id, relocation, checksums)
+	return c.Units.ReuseLogs.RecordMoves(ctx, id, relocation, checksums)
 }
 
 func (c *Coordinator) readSource(ctx context.Context, source base.Extent, data []byte) error {

@@ -240,7 +240,7 @@ func TestRestoreFollowsACommitThatItsDestinationHasNotRecorded(t *testing.T) {
 			destination, node := f.getOtherUnit(image)
 			f.check(sourceFaults.SetFaults(t.Context(), control.Faults{IsDiskFull: isSourceFull}))
 			relocation := apply(f, metadata.BeginRelocation{File: image, Destination: destination.ID, MaxBytes: relocationBatchSize})
-			f.check(f.copyRelocation(f.Units.IdentifyRelocation(relocation), relocation))
+			f.check(f.copyRelocation(f.Units.ReuseLogs.IdentifyRelocation(relocation), relocation))
 			f.check(sourceFaults.SetFaults(t.Context(), control.Faults{}))
 			node.Kill()
 			apply(f, metadata.EndRelocation{File: image, Commit: true})
@@ -282,10 +282,10 @@ func TestCommitIsRecordedAfterMovesHaveUsedTheRecordBudget(t *testing.T) {
 	apply(f, metadata.RecordBackup{})
 	destination, _ := f.getOtherUnit(image)
 	relocation := apply(f, metadata.BeginRelocation{File: image, Destination: destination.ID, MaxBytes: relocationBatchSize})
-	id := f.Units.IdentifyRelocation(relocation)
+	id := f.Units.ReuseLogs.IdentifyRelocation(relocation)
 	err := f.copyRelocation(id, relocation)
 	for count := 0; err == nil && count < 1000; count++ {
-		err = f.Units.RecordMoves(t.Context(), id, relocation, make([]uint32, len(relocation.Moves)))
+		err = f.Units.ReuseLogs.RecordMoves(t.Context(), id, relocation, make([]uint32, len(relocation.Moves)))
 	}
 	if err == nil || !strings.Contains(err.Error(), "no record to spare") {
 		t.Fatalf("RecordMoves returned %v, expected a refusal for lack of budget", err)

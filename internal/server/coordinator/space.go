@@ -103,7 +103,7 @@ func checkFreesAccepted[R any](ctx context.Context, c *Coordinator, a *access, f
 // WaitForFrees precedes the reply to a discard or a change of size, and needs no range lock. It covers every
 // pending free in fileRange, because an earlier request or leader may have freed the blocks that the reply concerns.
 func (c *Coordinator) WaitForFrees(ctx context.Context, id base.FileID, fileRange base.FileRange) error {
-	err := c.Units.WaitForPendingFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) })
+	err := c.Units.ReuseLogs.WaitForPendingFrees(ctx, func(free metadata.PendingFree) bool { return free.File == id && free.Range.Overlaps(fileRange) })
 	if err == nil {
 		err = c.Units.RequestFileArchive([]base.FileID{id}).WaitUnlessRejected(ctx, time.Time{})
 	}

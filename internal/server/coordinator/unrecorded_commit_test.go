@@ -15,7 +15,7 @@ func TestRestoreKeepsADiscardThatPrecedesTheRecordOfARelocationsCommit(t *testin
 	backup := f.takeBackup()
 	destination, _ := f.getOtherUnit(id)
 	relocation := apply(f, metadata.BeginRelocation{File: id, Destination: destination.ID, MaxBytes: relocationBatchSize})
-	f.check(f.copyRelocation(f.Units.IdentifyRelocation(relocation), relocation))
+	f.check(f.copyRelocation(f.Units.ReuseLogs.IdentifyRelocation(relocation), relocation))
 	apply(f, metadata.EndRelocation{File: id, Commit: true}) // No RecordCommit follows.
 
 	f.check(f.DeallocateRange(t.Context(), Requester{Requester: writer.Requester}, id, firstBlock))

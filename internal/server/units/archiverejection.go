@@ -73,3 +73,15 @@ func (l *link) probeArchive(ctx context.Context, unit metadata.Unit) error {
 	}
 	return l.updateLabelUnsettled(ctx, unit, func(*archive.Label) {})
 }
+
+// explainFreeRejection returns nil unless err, the result of a probe of unit, is a rejection.
+// The result drops the cause's type: a rejected flush also ends its session, which would ask for a repetition.
+func explainFreeRejection(unit metadata.Unit, err error) error {
+	switch {
+	case errors.Is(err, metadata.ErrNoSpace) || scsi.GetSense(err) == scsi.SenseSpaceAllocationFailed:
+		return fmt.Errorf("%w: unit %q cannot record a discard or truncation; give its target more space", metadata.ErrNoSpace, unit.Name)
+	case scsi.IsRejection(err):
+		return fmt.Errorf("unit %q cannot record a discard or truncation: %s", unit.Name, err.Error())
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
+	"github.com/fencefs/fencefs/internal/server/reusewriter"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -106,7 +107,7 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 	primary := unit.GetPrimary()
 	l, found := m.links.find(unit.ID)
 	switch {
-	case found && l.reuseLog.isAheadOfMetadata.Load():
+	case found && l.isAheadOfMetadata.Load():
 		return Wait{WaitForRestore, primary}
 	case unit.HasUnverifiedReplicaSet() && m.diagnoseVerification(unit).Kind != WaitNone:
 		return m.diagnoseVerification(unit)
@@ -114,7 +115,7 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 		return Wait{WaitForCredentials, primary}
 	case !state.IsUnitReady(unit) || !m.IsReachable(unit.ID):
 		return m.diagnoseOutage(unit)
-	case state.GetUnitSpace(unit.ID).Zeroed == 0 && isZeroingPaced(state, unit):
+	case state.GetUnitSpace(unit.ID).Zeroed == 0 && reusewriter.IsZeroingPaced(state, unit):
 		return Wait{WaitForReuseLog, primary}
 	default:
 		return Wait{}

@@ -1,6 +1,7 @@
 package units
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 )
 
 // Operation is I/O under the leader's key. It returns once all its commands have completed.
-type Operation func(ctx context.Context, sessions extentio.Sessions) error
+type Operation = func(ctx context.Context, sessions extentio.Sessions) error
 
 // RunRead runs an operation that changes nothing. Without a working session it
 // fails at once with metadata.ErrUnitUnavailable.
@@ -96,4 +97,34 @@ func (m *Manager) getDataSession(id base.UnitID) (*initiator.Session, error) {
 func needsNewSession(err error) bool {
 	_, hasStatus := errors.AsType[*scsi.StatusError](err)
 	return hasStatus && !scsi.IsRejection(err)
+}
+
+// runner is Manager.RunWrite, or a function like it.
+type runner = func(Operation) error
+
+// RunUnsettled runs an operation that reads, or that writes only blocks that no file
+// maps. It fails as soon as a session is lost, and closes its sessions when ctx ends.
+// A write may land after a failure, but not after the next login to its unit.
+func (m *Manager) RunUnsettled(ctx context.Context, operation Operation) error {
+	operation = m.withConfirmation(ctx, operation)
+	err := m.RunRead(func(termContext context.Context, sessions extentio.Sessions) error {
+		var stops []func() bool
+		defer func() {
+			for _, stop := range stops {
+				stop()
+			}
+		}()
+		return operation(termContext, func(sessionContext context.Context, id base.UnitID) (*initiator.Session, error) {
+			session, err := sessions(sessionContext, id)
+			err = cmp.Or(err, context.Cause(ctx))
+			if err == nil {
+				stops = append(stops, context.AfterFunc(ctx, session.Close))
+			}
+			return session, err
+		})
+	})
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", metadata.ErrUnitUnavailable, context.Cause(ctx))
+	}
+	return err
 }

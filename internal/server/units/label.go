@@ -95,17 +95,17 @@ func (l *link) checkLabel(volume archive.Volume, label archive.Label) error {
 // stopForOldMetadata ends every write to an archive and every zeroing. They would destroy what a restore needs.
 func (l *link) stopForOldMetadata(cause error) error {
 	l.archive.isAhead.Store(true)
-	l.reuseLog.isAheadOfMetadata.Store(true)
+	l.isAheadOfMetadata.Store(true)
 	return fmt.Errorf("%w: %w", errArchiveAhead, cause)
 }
 
 // updateLabel stores the changes that update makes to the label. That stops pointing to an area before it is zeroed.
 func (l *link) updateLabel(ctx context.Context, volume archive.Volume, update func(*archive.Label)) error {
-	unit, err := l.reuseLog.lockSlots(ctx)
+	unit, err := l.lockSlots(ctx)
 	if err != nil {
 		return err
 	}
-	defer l.reuseLog.end()
+	defer l.slotLock.Release(1)
 	label, err := l.readLabel(volume, unit)
 	if err != nil {
 		return err
@@ -134,7 +134,7 @@ func needsZeroingStamp(unit metadata.Unit, state metadata.Archive) bool {
 	return unit.Archive.Zeroing.CompletedIndex < max(state.FirstIndex, unit.Archive.ForgottenIndex)
 }
 
-// zeroArchivedBatch is zeroBatch once the archive is active (safety rule 16). Every member has the
+// zeroArchivedBatch zeroes ranges once the archive is active (safety rule 16). Every member has the
 // frees first, and the label brackets the zeroing, so a restore can date both a state and a disk.
 func (z *zeroer) zeroArchivedBatch(ctx context.Context, unit metadata.Unit, ranges []base.DeviceRange) (err error) {
 	position := base.ArchivePosition{Index: metadata.FirstZeroingIndex}

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/archive"
+	"github.com/fencefs/fencefs/internal/server/reusewriter"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -34,16 +35,17 @@ type link struct {
 	fenceRequestTime atomic.Pointer[time.Time]
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
-	reuseLog      reuseWriter
-	frees         *freeQueue
+	reuseLog      *reusewriter.Writer
 	archiveStatus archiveStatus
 	conversion    conversionProgress
 	// labelSession is the data session during which checkLabel last passed.
 	labelSession atomic.Pointer[initiator.Session]
 	// labeledLog is the log that the writer has last found in the label or put there, or nil.
 	labeledLog atomic.Pointer[archive.Log]
-	// zeroingLock is held during a zeroing batch. It precedes the lock of reuseLog.
-	zeroingLock *semaphore.Weighted
+	// slotLock guards the blocks after the allocatable space: the label, the stamps and the reuse log.
+	slotLock *semaphore.Weighted
+	// isAheadOfMetadata is set for the rest of the term once the unit has shown the metadata to be old.
+	isAheadOfMetadata atomic.Bool
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.
 	diskRejection atomic.Pointer[error]
 	// hasEndedHostSessions is set from endHostSessions until the disk is no longer rejected.
@@ -70,19 +72,30 @@ type link struct {
 
 func (m *Manager) newLink(id base.UnitID) *link {
 	unit, _, _ := m.getUnit(id)
-	return &link{
+	l := &link{
 		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
 		swaps:         newSwapQueue(),
-		frees:         newFreeQueue(),
-		zeroingLock:   semaphore.NewWeighted(1),
+		slotLock:      semaphore.NewWeighted(1),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
-		reuseLog:      reuseWriter{Manager: m, id: id, lock: semaphore.NewWeighted(1)},
 	}
+	l.reuseLog = m.ReuseLogs.NewWriter(id, reuseLink{l}, mapDevice(id), l.slotLock)
+	return l
+}
+
+// lockSlots returns the unit's record under slotLock. Unless it fails, the caller releases that.
+func (l *link) lockSlots(ctx context.Context) (unit metadata.Unit, err error) {
+	if err = l.slotLock.Acquire(ctx, 1); err != nil {
+		return unit, err
+	}
+	if unit, _, err = l.getUnit(l.id); err != nil {
+		l.slotLock.Release(1)
+	}
+	return unit, err
 }
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.confirmFrees, l.recordLateCommits, l.recordMissedRemovals, l.verifyReplicaSet, l.convertUnit} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.reuseLog.Run, l.verifyReplicaSet, l.convertUnit} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

@@ -24,6 +24,7 @@ import (
 	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/server/jobs"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/server/reusewriter"
 )
 
 const (
@@ -61,6 +62,8 @@ type Config struct {
 type Manager struct {
 	// Jobs is the term's queue of background work, which the coordinator shares.
 	Jobs *jobs.Queue
+	// ReuseLogs does nothing once the archive is active.
+	ReuseLogs *reusewriter.Cluster
 
 	config Config
 	leader *metastore.Leader
@@ -80,14 +83,16 @@ type Manager struct {
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
 	config.GetHistory = leader.GetHistory
-	return &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index}
+	m := &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index}
+	m.ReuseLogs = reusewriter.NewCluster(leader, reuseUnits{m})
+	return m
 }
 
 // Run manages the units of the replicated state until the term ends.
 func (m *Manager) Run(ctx context.Context) {
 	defer m.links.wait()
 	defer m.Jobs.Close()
-	go m.ageBackups(ctx)
+	go m.ReuseLogs.AgeBackups(ctx)
 	go m.superviseArchive(ctx)
 	var hosts []metadata.Host
 	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}

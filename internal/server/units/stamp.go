@@ -49,11 +49,14 @@ func (l *link) attemptStamp(ctx context.Context) bool {
 // An unreadable block is no sign of that, since the session has passed verifySession.
 func (l *link) advanceStamp(ctx context.Context) error {
 	run := func(operation Operation) error { return l.RunUnsettled(ctx, operation) }
-	unit, err := l.reuseLog.lockEnd(ctx, run)
+	unit, err := l.lockSlots(ctx)
 	if err != nil {
 		return err
 	}
-	defer l.reuseLog.end()
+	defer l.slotLock.Release(1)
+	if unit, err = l.reuseLog.CountInterruptedRecord(unit, run); err != nil {
+		return err
+	}
 	stamp := metadata.UnitStamp{Sequence: unit.ZeroingCount, Counter: unit.Stamp.Counter + 1}
 	mark := *l.swaps.verifiedMark.Load()
 	if l.stampsMarks() && l.maySwap() {

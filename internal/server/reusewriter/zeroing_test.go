@@ -1,4 +1,4 @@
-package units
+package reusewriter
 
 import (
 	"testing"
@@ -25,8 +25,8 @@ func TestMovesDelayZeroingByOneRecord(t *testing.T) {
 			_, err = metadata.Execute(state, metadata.Header{}, metadata.MarkZeroed{Unit: unit.ID})
 			require.NoError(t, err)
 		}
-		z := zeroer{link: &link{}, recordTime: now.Add(-test.recordAge)}
-		if batch := z.planBatch(state, unit, []base.DeviceRange{{End: base.BlockSize}}); len(batch.Ranges) != test.expectedRangeCount {
+		w := Writer{zeroingState: zeroingState{recordTime: now.Add(-test.recordAge)}}
+		if batch := w.planBatch(state, unit, []base.DeviceRange{{End: base.BlockSize}}); len(batch.Ranges) != test.expectedRangeCount {
 			t.Errorf("%+v: the batch has %d ranges", test, len(batch.Ranges))
 		}
 	}
