@@ -46,7 +46,7 @@ func TestThirdPartyUnitWaitsForItsCurrentDisk(t *testing.T) {
 	o.importImage("vm2", "unit0", data)
 	file := attachImage(t, o.Cluster, "alpha", "vm1")
 	require.NoError(t, saveData(newTimeoutContext(t), file, data, 0))
-	o.RunCLI("image", "relocate", "vm2", "--to", "san0") // This adds a record to the reuse log.
+	o.RunCLI("image", "relocate", "vm2", "--to", "san0") // This advances the stamp.
 
 	restartTarget(target, oldDirectory)
 	actual := make([]byte, len(data))

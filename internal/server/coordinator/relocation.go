@@ -112,7 +112,7 @@ func (c *Coordinator) copyRelocation(id metadata.RelocationID, relocation metada
 	if err != nil {
 		return err
 	}
-	return c.Units.ReuseLogs.RecordMoves(ctx, id, relocation, checksums)
+	return c.Units.RecordMoves(ctx, id, relocation, checksums)
 }
 
 func (c *Coordinator) readSource(ctx context.Context, source base.Extent, data []byte) error {

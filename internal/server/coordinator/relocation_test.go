@@ -285,7 +285,7 @@ func TestCommitIsRecordedAfterMovesHaveUsedTheRecordBudget(t *testing.T) {
 	id := f.Units.ReuseLogs.IdentifyRelocation(relocation)
 	err := f.copyRelocation(id, relocation)
 	for count := 0; err == nil && count < 1000; count++ {
-		err = f.Units.ReuseLogs.RecordMoves(t.Context(), id, relocation, make([]uint32, len(relocation.Moves)))
+		err = f.Units.RecordMoves(t.Context(), id, relocation, make([]uint32, len(relocation.Moves)))
 	}
 	if err == nil || !strings.Contains(err.Error(), "no record to spare") {
 		t.Fatalf("RecordMoves returned %v, expected a refusal for lack of budget", err)

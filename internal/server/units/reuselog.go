@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -31,6 +32,23 @@ func (m *Manager) CheckFreesAccepted(ctx context.Context, id base.FileID, fileRa
 	for unit, probeErr := range m.ReuseLogs.ProbeFrees(ctx, id, fileRange) {
 		if err := explainFreeRejection(unit, probeErr); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// RecordMoves precedes the commit of a relocation, whose copies are durable and have the given checksums. With the archive, it
+// stamps each third-party target instead, since no host is a witness of those copies (safety rule 13).
+func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation, checksums []uint32) error {
+	if m.leader.GetArchive().Phase != metadata.ArchiveActive {
+		return m.ReuseLogs.RecordMoves(ctx, id, relocation, checksums)
+	}
+	for _, l := range m.links.list() {
+		isTarget := slices.ContainsFunc(relocation.Moves, func(move metadata.Move) bool { return move.Target.Unit == l.id })
+		if unit, _, _ := m.getUnit(l.id); isTarget && unit.ThirdParty && unit.ZeroingCount > 0 {
+			if err := l.advanceStamp(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
