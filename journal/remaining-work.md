@@ -10,9 +10,9 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## The wait for the writers
 
-It is on for the cluster's own units ([decision](decisions/wait-for-writers.md)).
+It is on ([decision](decisions/wait-for-writers.md)).
 
-1. Third-party units are not begun. They need restart detection, a report from `client/rollback.go`, and a stamp at each return and fence.
+1. A host keeps its record of the saved writes on a third-party unit only in memory, so the restart of an agent during the outage of the target needs the operator. A replay through the server drops that record, and the host then counts as verified.
 2. Only its author has tried to break it directly. `test/simulation` has its own unit manager, which does not wait.
 3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return.
 
@@ -20,7 +20,7 @@ It is on for the cluster's own units ([decision](decisions/wait-for-writers.md))
 
 It is on ([decision](decisions/metadata-archive.md)).
 
-1. The reuse log's writer (`units/{frees,moves,reusewriter}.go`) and `metadata/restore_storage.go` are not yet confined to the packages of old backups.
+1. `reusewriter` and `restore/inference` serve only upgrades and old backups. Their part of the state machine, `metadata/restore_storage.go`, stays in `metadata`, whose private tables it changes.
 2. Tests of the reuse log remove the protection `start-archive` in a `mutation` build. Those include the hung-disk tests of `test/faults/replica_membership_test.go`.
 3. Never run with it: third-party units under load, and metadata of gigabytes.
 

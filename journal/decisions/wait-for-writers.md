@@ -19,3 +19,19 @@ in 39 of 100 seeds with restores, and after every restart of an agent beside a r
 | After a restore | Wait; end the wait | End it. Receipts are signed per history, so no host can report, and every open file has failed with `ErrDataLost` |
 
 The fault tests have an operator, `internal/bench/writerwait`, who trusts a disk only if every awaited host has lost power. Any other wait must end by itself.
+
+## Third-party units
+
+They issue no receipts, so a copy from after the last stamp was served if its writer had died or lost its layout (`third_party_rollback_between_stamps`).
+
+| Question | Options | Choice |
+|---|---|---|
+| How a restart shows | Any lost session; the power-on unit attention; a lower PRgeneration | The last. Every failover loses the sessions, and targets report that attention on new sessions too. The restart is logged before the first registration, which raises the generation again |
+| Who reads the saved writes back | The host, which has that code; the leader | The leader. A host that may log in may also write, before the other hosts have verified, and a stamp on the old disk would refute the right one |
+| How an idle host learns of it | Its own session; a heartbeat's status | The status. An idle session does not notice a power loss |
+| A return or a fence | Wait for a stamp; log the writer until a stamp covers it | Log it. The target may be down, and a takeover must not wait for a flush. Only the reply to a return waits, for up to 1.2 s |
+| A host finds a write missing | Fail its files, as before; keep the unit out of service | The second, since the right disk may exist. `recover --apply` does not override that evidence; `unit recheck --trust-disk` does, and the host then fails its files |
+| A layout ends during the outage | The operator; the host keeps the writes of its last 1,024 ended layouts | The second, or every migration beside a stopped target would need an operator. A difference there is no evidence, since the next holder may have made it |
+
+Two versions of that record passed an old disk, because an empty record counts as verified: a return dropped the writes before it saved them, and the empty record of a first take hid a later one.
+With the archive, a relocation no longer wrote a record that dated its third-party target, which made `TestThirdPartyUnitWaitsForItsCurrentDisk` fail under load. It now advances the stamp before its commit.
