@@ -50,9 +50,9 @@ func TestDelayedMirrorUndoesNoFlushedWrite(t *testing.T) {
 			server := map[string]any{"type": "unix", "path": destination.monitorPath + ".nbd"}
 			source.execute("blockdev-add", map[string]any{"driver": "nbd", "node-name": "target", "export": "disk", "server": server})
 			require.NoError(t, destination.command.Process.Signal(syscall.SIGSTOP))
-			source.execute("blockdev-mirror", map[string]any{"job-id": "mirror", "device": "disk", "target": "target", "sync": "full", "buf-size": 1 << 20})
+			source.execute("blockdev-mirror", map[string]any{"job-id": "mirror", "device": "disk", "target": "target", "sync": "full"})
 			testcluster.WaitUntil(t, "the job has read", func() bool {
-				return countReadBytes(t, s.Agents[0]) >= 1<<20
+				return countReadBytes(t, s.Agents[0]) >= 16<<20
 			})
 			source.runDiskCommands("write -P 8 0 16M", "flush")
 			switch fault {
@@ -74,16 +74,26 @@ func TestDelayedMirrorUndoesNoFlushedWrite(t *testing.T) {
 	}
 }
 
-func TestWaitingMirrorErasesNothingOnceItsSourceIsKilled(t *testing.T) {
-	s := &guestScenario{startCluster(t, 64*config.MiB), t, "raw"}
-	source := s.startPatternSource("unmap")
-	_, url := s.startMirrorDestination(imageName)
-	source.runDiskCommands("flush")
-	source.startMirror(url, "raw")
-	s.waitForLog(1, mirrorWaitText)
-	source.kill()
-	s.waitForLog(1, mirrorRefusalText)
-	s.requirePattern("7")
+func TestWaitingMirrorErasesNothingAfterAFault(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(s *guestScenario, source *machine){
+		"source killed":               func(_ *guestScenario, source *machine) { source.kill() },
+		"source quits":                func(_ *guestScenario, source *machine) { source.quit() },
+		"source agent restarted":      func(s *guestScenario, _ *machine) { s.restartAgent(0) },
+		"destination agent restarted": func(s *guestScenario, _ *machine) { s.restartAgent(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &guestScenario{startCluster(t, 64*config.MiB), t, "raw"}
+			source := s.startPatternSource("unmap")
+			_, url := s.startMirrorDestination(imageName)
+			source.runDiskCommands("flush")
+			source.startMirror(url, "raw")
+			s.waitForLog(1, mirrorWaitText)
+			injectFault(s, source)
+			s.waitForLog(1, mirrorRefusalText)
+			s.requirePattern("7")
+		})
+	}
 }
 
 func TestMirrorOfAnIdleGuestFailsWithoutItsEnd(t *testing.T) {
