@@ -22,7 +22,7 @@ It is on ([decision](decisions/metadata-archive.md)).
 
 1. `reusewriter` and `restore/inference` serve only upgrades and old backups. Their part of the state machine, `metadata/restore_storage.go`, stays in `metadata`, whose private tables it changes.
 2. Tests of the reuse log remove the protection `start-archive` in a `mutation` build. Those include the hung-disk tests of `test/faults/replica_membership_test.go`.
-3. Never run with it: third-party units under load, and metadata of gigabytes.
+3. Never run with it: metadata of gigabytes. No test covers a LAYOUTGET that a rejecting archive refuses to a Linux client.
 
 ## The ring
 
