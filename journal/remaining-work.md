@@ -70,7 +70,7 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 1. Not built: relocation, drain, conversion, flatten and spread of layered images. Each is refused. A relocation must also move the home of an image's snapshots, and keep a child's handles a superset of its parent's.
 2. Not built: a restore that is not exact, and a `check` that compares the units' layer tables. Hidden layers stay live in those tables.
    One inexact restore is not refused: a forced one of a backup from before the first snapshot, with no readable archive. Its images then lack the overwrites since that snapshot.
-3. Not in `test/cluster`. No test has a mirrored unit, a unit's crash, a full disk or a whole `server restore` under these operations, and no test reaches the check of a replica's release.
+3. No test reaches the check of a replica's release. `test/cluster` has only images of 16 MiB, so each of its cleanups and rollbacks takes one step.
 4. Not measured: a guest's pause, 4,000 snapshots beside the main job, and the rollback and cleanup of a large image.
 5. Every deletion copies home all of an image's extents again, and searches them for zeros, even where the layer has no page. A later deletion restarts that pass.
 6. An operation on a sole archive member that is down waits 15 s before it fails.
@@ -80,11 +80,10 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 See [snapshot-differences](decisions/snapshot-differences.md).
 
 1. Not built: `image flatten`, `image du`, `snapshot spread`, and the space of each snapshot in its listing.
-2. Not tested: a booted guest; a snapshot over vhost-user or a socket of `agent attach`; an old image with `@` in its name; a difference during a failover or a cleanup, or without direct I/O; a killed `import-diff`.
+2. Not tested: a booted guest; a snapshot over vhost-user or a socket of `agent attach`; an old image with `@` in its name; a killed `import-diff`.
 3. A difference sends one command for each extent, and for each run of a new extent, one at a time. It is not measured on a large, fragmented image.
 4. `--all` groups only guests with a `-uuid`, and a guest with more than 16 disks fails. An NBD client of a snapshot needs a leader to reconnect.
-5. The unit's landing record has a layer's handle, but its checker ignores that, so it takes the clones of one template for one file.
-6. Plain I/O through the new dispatch is not timed. It gained one comparison for each command, and two loads for each flush.
+5. Plain I/O through the new dispatch is not timed. It gained one comparison for each command, and two loads for each flush.
 
 ## What snapshots must respect
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/mutation"
 )
 
 // A snapshot of an image is a read-only File without extents or a directory entry. The root directory
@@ -200,7 +201,10 @@ func (c CommitSnapshots) apply(s *State) (None, error) {
 
 func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) error {
 	image, fullName, err := s.checkNewSnapshot(prepared.SnapshotSpec)
-	if err = cmp.Or(err, s.CheckNoLayouts(prepared.Image), s.checkTail(image, MaxFileSize), s.checkPreparedHead(image, prepared)); err != nil {
+	if !mutation.IsDisabled(mutation.RecallBeforeSnapshot) {
+		err = cmp.Or(err, s.CheckNoLayouts(prepared.Image))
+	}
+	if err = cmp.Or(err, s.checkTail(image, MaxFileSize), s.checkPreparedHead(image, prepared)); err != nil {
 		return err
 	}
 	s.last.File++

@@ -34,4 +34,12 @@ const (
 	StartArchive Protection = "start-archive"
 	// WaitForArchive withholds a reply until an archive has the changes that it shows.
 	WaitForArchive Protection = "wait-for-archive"
+	// WriteLayerJournal makes a flush cover the redirections of layers.
+	WriteLayerJournal Protection = "write-layer-journal"
+	// RecallBeforeSnapshot keeps a host from writing through the layer that a snapshot freezes.
+	RecallBeforeSnapshot Protection = "recall-before-snapshot"
+	// SnapshotGroupTogether takes the snapshots of a group at one moment.
+	SnapshotGroupTogether Protection = "snapshot-group-together"
+	// ZeroOnRollback hides the extents that are newer than the snapshot.
+	ZeroOnRollback Protection = "zero-on-rollback"
 )

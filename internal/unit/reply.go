@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi/target"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/unit/mirror"
 )
@@ -57,7 +58,10 @@ func (n *nexus) finishReply(r *reply) {
 // startBarrier reports whether r may be sent at once. Otherwise completeBarrier sends it.
 func (r *reply) startBarrier() bool {
 	if r.needsFlush {
-		err := r.nexus.layers.WriteJournal()
+		var err error
+		if !mutation.IsDisabled(mutation.WriteLayerJournal) {
+			err = r.nexus.layers.WriteJournal()
+		}
 		if err == nil {
 			return r.nexus.unit.volume.Flush(&r.barrier)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
@@ -24,13 +25,14 @@ func (c *Cluster) AddCheck(check Check) { c.addedChecks = append(c.addedChecks, 
 
 func (c *Cluster) listChecks() []Check {
 	return slices.Concat(
-		[]Check{{"the guests continue", checkGuestsContinue}, {"other hosts read the saved data", checkSavedData}},
+		[]Check{{"the guests continue", checkGuestsContinue}, {"other hosts read the saved data", checkSavedData}, {"no snapshot has changed", checkSnapshots}},
 		c.addedChecks,
 		[]Check{
 			{"the mirrors are equal", checkMirrors},
 			{"no write has landed late", checkLandings},
 			{"the metadata is consistent", checkMetadata},
 			{"deleted images release all space", checkSpaceIsReleased},
+			{"the units have no layer left", checkLayersAreReleased},
 		})
 }
 
@@ -109,17 +111,24 @@ func checkMirrors(c *Cluster) error {
 	// The leader may be zeroing freed space, which reaches the replicas at different times.
 	WaitUntil(context.Background(), func() bool { return CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).UnzeroedBytes == 0 })
 	for _, replicas := range c.Units {
-		digests := make([]uint32, len(replicas))
-		for index, replica := range replicas {
-			if err := replica.CallDaemon(http.MethodGet, control.DigestPath, nil, &digests[index]); err != nil {
-				return err
+		// The cleanup and the checkpoints of layers write in the background, so there a difference counts once neither replica changes.
+		for previous, digests := []uint32(nil), c.computeDigests(replicas); slices.Min(digests) != slices.Max(digests); previous, digests = digests, c.computeDigests(replicas) {
+			if c.snapshotCount == 0 || slices.Equal(digests, previous) {
+				return fmt.Errorf("the digests of %v are %x", replicas, digests)
 			}
-		}
-		if slices.Min(digests) != slices.Max(digests) {
-			return fmt.Errorf("the digests of %v are %x", replicas, digests)
+			c.LogEvent("the digests of %v are %x", replicas, digests)
+			time.Sleep(pollInterval)
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) computeDigests(replicas []*Node) []uint32 {
+	digests := make([]uint32, len(replicas))
+	for index, replica := range replicas {
+		c.RequireSuccess(replica.CallDaemon(http.MethodGet, control.DigestPath, nil, &digests[index]))
+	}
+	return digests
 }
 
 func checkLandings(c *Cluster) error {

@@ -59,6 +59,8 @@ type Cluster struct {
 	Units  [][]*Node
 	Hosts  []*Host
 	Images []*Image
+	// Snapshots has those of all images, oldest first.
+	Snapshots []*Snapshot
 	// Admin calls the leader from a machine that has no faults.
 	Admin *admin.Client
 	// Journal records all requests of the guests.
@@ -85,6 +87,7 @@ type Cluster struct {
 	hasFilledDisk bool
 
 	emptyImageCount uint64
+	snapshotCount   uint64
 	lastImageID     history.ImageID
 	relocations     []history.Relocation
 	addedChecks     []Check

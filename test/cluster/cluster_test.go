@@ -77,6 +77,10 @@ func TestRemovedProtections(t *testing.T) {
 		mutation.ConfirmLocalReads:       {1, "take-over", "violation of latest-read"},
 		mutation.WaitForArchive:          {1, "lose-all-servers,replace-image", "violation of (durability|latest-read)"},
 		mutation.ReconcileServingPrimary: {2, "crash-loop", "no progress.*unit0 is out of service"},
+		mutation.WriteLayerJournal:       {2, "snapshot,kill", "violation of (durability|latest-read)"},
+		mutation.RecallBeforeSnapshot:    {2, "snapshot", "snapshot .* has changed"},
+		mutation.SnapshotGroupTogether:   {2, "snapshot-group", "wrong content of snapshot"},
+		mutation.ZeroOnRollback:          {2, "roll-back,snapshot", "violation of latest-read"},
 	} {
 		t.Run(string(protection), func(t *testing.T) {
 			MarkParallel(t)

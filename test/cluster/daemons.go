@@ -78,22 +78,27 @@ func (p *Process) runDaemon(role pki.Role, settings config.File, common *config.
 
 // CallDaemon sends a request to the metrics listener of a server or unit, which has the fault controls. No fault affects the call.
 func (n *Node) CallDaemon(method, path string, input, output any) error {
+	response, err := n.sendRequest(method, path, input)
+	if err != nil || output == nil {
+		return err
+	}
+	return json.Unmarshal(response, output)
+}
+
+func (n *Node) sendRequest(method, path string, input any) ([]byte, error) {
 	if n.process == nil || n.process.service == nil {
-		return fmt.Errorf("%v is not running", n)
+		return nil, fmt.Errorf("%v is not running", n)
 	}
 	body, err := json.Marshal(input)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response := httptest.NewRecorder()
 	n.process.service.(*daemon.Node).Mux.ServeHTTP(response, httptest.NewRequestWithContext(context.Background(), method, path, bytes.NewReader(body)))
-	switch {
-	case response.Code != http.StatusOK:
-		return fmt.Errorf("%s %s on %v: status %d: %s", method, path, n, response.Code, response.Body)
-	case output == nil:
-		return nil
+	if response.Code != http.StatusOK {
+		return nil, fmt.Errorf("%s %s on %v: status %d: %s", method, path, n, response.Code, response.Body)
 	}
-	return json.Unmarshal(response.Body.Bytes(), output)
+	return response.Body.Bytes(), nil
 }
 
 // HoldQueue makes a unit replica accept commands without running them, until release is called or the process ends.

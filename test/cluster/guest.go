@@ -24,6 +24,7 @@ type Guest struct {
 	Recorder *history.Recorder
 
 	owner  string
+	origin origin // That of the image when the guest was opened.
 	random *rand.Rand
 	// lifetime ends when the guest is stopped, loses the image, or its host loses power.
 	lifetime context.Context
@@ -54,7 +55,8 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	connected, fileLifetime, _ := host.WaitForClient(context.Background())
 	image.lastEpoch++
 	g := &Guest{Image: image, Host: host, owner: fmt.Sprintf("%d.%d", image.ID, image.lastEpoch), random: c.NewRandom(), fileLifetime: fileLifetime, restoreCount: c.restoreCount}
-	g.Recorder = c.Journal.NewRecorder(history.Attachment{Image: image.ID, Epoch: image.lastEpoch, GranuleSize: image.granuleSize, WritableGranuleCount: granuleCount})
+	g.Recorder = c.Journal.NewRecorder(image.describeAttachment(image.lastEpoch))
+	g.origin = image.origin
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	if !options.ReadOnly && !image.isShared {
 		options.Owner = g.owner
@@ -71,7 +73,7 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 		return nil, err
 	}
 	if !options.ReadOnly {
-		image.guests = append(image.guests, g)
+		image.guests, image.writerHandles = append(image.guests, g), append(image.writerHandles, g.Recorder.Handle())
 	}
 	return g, nil
 }
@@ -163,12 +165,18 @@ func (g *Guest) beginRequest(request Request) (submitted *client.Request, record
 		read := new(history.Read)
 		recorder.BeginRead(read, span)
 		submitted.Data = slices.Repeat([]byte{0xee}, length) // The checker rejects a sector that the client leaves as it is.
-		return submitted, func() { recorder.EndRead(read, submitted.Data) }
+		return submitted, func() {
+			g.origin.translate(span, submitted.Data)
+			recorder.EndRead(read, submitted.Data)
+		}
 	case client.OperationSync:
 		return submitted, g.recordSync
 	case client.OperationWrite:
 		submitted.Data = make([]byte, length)
 		write = recorder.BeginWrite(span, submitted.Data)
+		if group := g.Image.pendingGroup; group != nil {
+			group.recordWrite(g.Image, span, submitted.Data)
+		}
 	default:
 		if submitted.Length = int64(length); span.GranuleCount == granulesPerRegion && !g.Image.isShared {
 			submitted.Length = regionStride // A discard of that size frees extents.

@@ -1,11 +1,9 @@
 package cluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
@@ -41,13 +39,27 @@ type Image struct {
 	lastEpoch  history.Epoch
 	guests     []*Guest // The writable ones that have not ended.
 	isClaimed  bool
+
+	// A clone begins with an origin and a rollback sets one, each with a new ID.
+	origin origin
+	// lineage has the IDs whose writes the image may contain, in ascending order.
+	lineage []history.ImageID
+	// writerHandles are those of all writable attachments under ID.
+	writerHandles []history.Handle
+	pendingGroup  *pendingGroup
+	isHeadClaimed bool
+}
+
+func (image *Image) describeAttachment(epoch history.Epoch) history.Attachment {
+	return history.Attachment{Image: image.ID, Epoch: epoch, GranuleSize: image.granuleSize, WritableGranuleCount: granuleCount}
 }
 
 func (image *Image) String() string { return image.Name }
 
 // AddImage creates an image with a guest that sends random requests. Until the last phase, a guest that ends is booted again on some host.
-func (c *Cluster) AddImage() *Image {
-	image := c.createImage()
+func (c *Cluster) AddImage() *Image { return c.startImage(c.createImage()) }
+
+func (c *Cluster) startImage(image *Image) *Image {
 	image.BootGuest(Choose(image.random, c.Hosts...))
 	c.Images = append(c.Images, image)
 	go image.restartEndedGuests()
@@ -64,6 +76,7 @@ func (c *Cluster) CreateImage() *Image {
 func (c *Cluster) createImage() *Image {
 	c.lastImageID++
 	image := &Image{Name: fmt.Sprint("image", uint64(c.lastImageID)), ID: c.lastImageID, cluster: c, random: c.NewRandom()}
+	image.lineage = []history.ImageID{image.ID}
 	image.granuleSize = Choose(image.random, base.SectorSize, base.BlockSize/2, base.BlockSize, base.BlockSize, 8*base.BlockSize)
 	request := admin.CreateImageRequest{
 		Name: image.Name, SizeBytes: imageSize, Verifier: uint64(image.ID),
@@ -173,17 +186,14 @@ func (image *Image) ReadBesideHolder(host *Host) {
 	reader.Stop()
 }
 
-// Delete stops the guests of a claimed image, and deletes it.
+// Delete stops the guests of a claimed image, and deletes it with its snapshots.
 func (image *Image) Delete() {
 	c := image.cluster
 	c.Images = slices.DeleteFunc(c.Images, func(other *Image) bool { return other == image })
 	image.StopGuests()
+	image.deleteSnapshots()
 	c.LogEvent("delete %v", image)
-	WaitUntil(context.Background(), func() bool {
-		_, err := CallAdmin(c, admin.DeleteImage, admin.DeleteImageRequest{Name: image.Name, Force: true})
-		refusal, isRefusal := errors.AsType[*admin.Error](err)
-		return err == nil || isRefusal && refusal.StatusCode == http.StatusNotFound // An earlier attempt has deleted it.
-	})
+	deleteUntilAbsent(c, admin.DeleteImage, admin.DeleteImageRequest{Name: image.Name, Force: true})
 }
 
 // GetSpan returns count granules of one region.

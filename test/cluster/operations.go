@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/client"
@@ -10,7 +11,7 @@ import (
 )
 
 // Operations lists everything that a random run may do. A feature adds its own here.
-var Operations = []Operation{
+var Operations = slices.Concat([]Operation{
 	{"kill", killNode},
 	{"crash-loop", restartRepeatedly},
 	{"stop", stopDaemon},
@@ -42,7 +43,7 @@ var Operations = []Operation{
 	{"take-over", takeOverFromSilentHost},
 	{"read-beside-guest", readBesideGuest},
 	{"share-file", shareFile},
-}
+}, SnapshotOperations)
 
 const faultPhaseDuration = 40 * time.Second
 

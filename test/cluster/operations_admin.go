@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"context"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/metadata"
 )
 
 // replaceReplica removes a replica of a synchronized pair, and adds it again with its disk or an empty one.
@@ -40,7 +43,9 @@ func relocateImage(t *Task) {
 	t.LogEvent("relocate %v to %s", image, request.Unit)
 	startTime := time.Now()
 	_, err := CallAdmin(t.Cluster, admin.RelocateImage, request)
-	t.allowCopies(image.ID, startTime, err == nil)
+	for _, id := range image.lineage {
+		t.allowCopies(id, startTime, err == nil)
+	}
 }
 
 // drainUnit begins a drain, and cancels it.
@@ -51,7 +56,10 @@ func drainUnit(t *Task) {
 	}
 	t.isDraining = true
 	t.LogEvent("drain %s", request.Name)
-	CallUntilSuccess(t.Cluster, admin.DrainUnit, request)
+	WaitUntil(context.Background(), func() bool {
+		_, err := CallAdmin(t.Cluster, admin.DrainUnit, request)
+		return err == nil || strings.Contains(err.Error(), metadata.ErrLayered.Error())
+	})
 	t.HoldFault()
 	t.LogEvent("end of: drain %s", request.Name)
 	request.Cancel = true

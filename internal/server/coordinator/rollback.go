@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
@@ -53,7 +54,7 @@ func (c *Coordinator) finishRollback(ctx context.Context, id base.FileID) error 
 		return nil
 	}
 	err := c.addLayersToUnits(ctx, start, image.Layering.Layer)
-	for offset := base.FileOffset(0); err == nil; {
+	for offset := base.FileOffset(0); err == nil && !mutation.IsDisabled(mutation.ZeroOnRollback); {
 		var extents []base.Extent
 		if c.View(func(state *metadata.State) { extents = state.ListRollbackExtents(id, offset) }); len(extents) == 0 {
 			break

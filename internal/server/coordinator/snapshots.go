@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
@@ -18,6 +19,12 @@ const maxSnapshotAttemptCount = 4
 func (c *Coordinator) CreateSnapshots(ctx context.Context, specs []metadata.SnapshotSpec, verifier *metadata.Verifier) error {
 	if err := c.checkSnapshotsEnabled(); err != nil {
 		return err
+	}
+	for mutation.IsDisabled(mutation.SnapshotGroupTogether) && len(specs) > 1 {
+		if err := c.CreateSnapshots(ctx, specs[:1], verifier); err != nil {
+			return err
+		}
+		specs = specs[1:]
 	}
 	var images []base.FileID
 	for _, spec := range specs {
@@ -57,6 +64,9 @@ func (c *Coordinator) attemptSnapshots(ctx context.Context, images []base.FileID
 		}
 	})
 	slices.Sort(units)
+	if mutation.IsDisabled(mutation.RecallBeforeSnapshot) {
+		images = nil
+	}
 	if err = c.addLayersToUnits(ctx, start, heads...); err == nil {
 		err = c.runWithoutLayouts(ctx, "snapshot", images, func() error {
 			return c.commitSnapshots(slices.Compact(units), metadata.CommitSnapshots{Snapshots: prepared, Verifier: verifier})
