@@ -82,8 +82,9 @@ func (c *Coordinator) ArchiveNames(ctx context.Context) error {
 	return c.waitForArchive(ctx, c.Units.RequestFileArchive([]base.FileID{metadata.RootID}))
 }
 
+// waitForArchive outlasts the recovery of a pair whose secondary stops answering, which takes just over Config.MaxWait.
 func (c *Coordinator) waitForArchive(ctx context.Context, request units.ArchiveRequest) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, errNoArchive)
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*c.config.MaxWait, errNoArchive)
 	defer cancel()
 	return request.Wait(ctx)
 }
