@@ -11,4 +11,8 @@ The alternative was to try the secondary's copies against the digest. That needs
 
 **Test.** `TestOneDamagedBlockUnderTwoDamagedTablesKeepsItsChecksum`, `TestDamagedBlockUnderTwoDamagedTablesIsRepairedFromAStaleSecondary`.
 
-**Cost.** 64 instead of 56 MiB of memory per TiB. Several damaged blocks are still a [known issue](../../../docs/known-issues.md), and pass for one about once in 2^24 such regions.
+**Cost.** 64 instead of 56 MiB of memory per TiB. Several damaged blocks are still a [known issue](../../../docs/known-issues.md).
+
+**The first fix could serve damaged blocks.** Its digest was FNV-1a of 32 bits. Trying 256 candidates against it let several damaged blocks pass for one about once in 2^24 such regions.
+A second model tester also found that its multiplication carries only upwards, so two errors in the top bit of their checksums always cancelled, and both blocks were served (`TestEqualErrorsOfTwoBlocksAreNeverServed`).
+The digest is now XXH64, in bytes that the record had spare. All candidates together pass wrongly less than once in 2^42, while one damaged block passes its own checksum once in 2^32.

@@ -3,6 +3,8 @@ package ring
 import (
 	"iter"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -49,14 +51,13 @@ func (s *blockSet) listRuns() iter.Seq2[int, int] {
 // regionChecksums has the checksum of each block of a region, or 0 for a hole.
 type regionChecksums [BlocksPerRegion]Checksum
 
-// computeDigest is FNV-1a over words. Each step is a bijection, so a change of one checksum always changes the result.
-func (c *regionChecksums) computeDigest() uint32 {
-	const offsetBasis, prime = 2166136261, 16777619
-	digest := uint32(offsetBasis)
-	for _, checksum := range c {
-		digest = (digest ^ uint32(checksum)) * prime
+// computeDigest is XXH64. A rebuild tries many candidates against it, and must accept a wrong one far less often than a block's checksum does.
+func (c *regionChecksums) computeDigest() uint64 {
+	var encoded [4 * BlocksPerRegion]byte
+	for index, checksum := range c {
+		byteOrder.PutUint32(encoded[4*index:], uint32(checksum))
 	}
-	return digest
+	return xxhash.Sum64(encoded[:])
 }
 
 func (c *regionChecksums) computeParity() (parity Checksum) {
@@ -67,20 +68,15 @@ func (c *regionChecksums) computeParity() (parity Checksum) {
 }
 
 // correctOne replaces one wrong checksum among suspects. The parity of record gives the error, and its digest the block.
-// It never selects the wrong block for one error. Several errors pass for one about once in 2^32 per suspect.
 func (c *regionChecksums) correctOne(record *regionRecord, suspects *blockSet) (isCorrected bool) {
 	difference := c.computeParity() ^ record.parity
-	var matches []int
 	for index := range BlocksPerRegion {
 		if c[index] ^= difference; suspects.hasBlock(index) && c.computeDigest() == record.digest {
-			matches = append(matches, index)
+			return true
 		}
 		c[index] ^= difference
 	}
-	if len(matches) == 1 {
-		c[matches[0]] ^= difference
-	}
-	return len(matches) == 1
+	return false
 }
 
 // regionRecord is the parent of a page of the table. It has what is needed to rebuild that page from the data, and to verify the result.
@@ -90,7 +86,7 @@ type regionRecord struct {
 	// maxNumber is at least each change number in the page, including those that are lost.
 	maxNumber Sequence
 	// digest and parity are those of the regionChecksums of the page.
-	digest          uint32
+	digest          uint64
 	parity          Checksum
 	hasInvalidBlock bool
 	// allocated has the blocks that are not holes.
@@ -114,11 +110,11 @@ func (g *groupRecords) encode(page []byte) {
 	for index, record := range g {
 		encoded := sliceRegionRecord(page, index)
 		byteOrder.PutUint64(encoded, uint64(record.position))
-		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber))
-		byteOrder.PutUint32(encoded[16:], record.digest)
+		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber)<<8)
+		byteOrder.PutUint64(encoded[16:], record.digest)
 		byteOrder.PutUint32(encoded[56:], uint32(record.parity))
 		if record.hasInvalidBlock {
-			encoded[20] = 1
+			encoded[8] = 1
 		}
 		for wordIndex, word := range record.allocated {
 			byteOrder.PutUint64(encoded[24+8*wordIndex:], word)
@@ -130,8 +126,8 @@ func (g *groupRecords) decode(page []byte) {
 	for index := range g {
 		encoded := sliceRegionRecord(page, index)
 		g[index] = regionRecord{
-			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:])),
-			digest: byteOrder.Uint32(encoded[16:]), parity: Checksum(byteOrder.Uint32(encoded[56:])), hasInvalidBlock: encoded[20] != 0,
+			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:]) >> 8),
+			digest: byteOrder.Uint64(encoded[16:]), parity: Checksum(byteOrder.Uint32(encoded[56:])), hasInvalidBlock: encoded[8] != 0,
 		}
 		for wordIndex := range g[index].allocated {
 			g[index].allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])
