@@ -46,6 +46,9 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		ConfigureServer: r.ConfigureServer, ConfigureUnit: r.configureUnit,
 		OnUnexpectedExit: func(_ *localcluster.Node, err error) { r.abort(err) },
 	}
+	if r.Workload.HasEvent(workload.SnapshotImages) {
+		options.Environment = append([]string{"FENCEFS_SNAPSHOTS=1"}, options.Environment...)
+	}
 	if r.hasSingleThreadedUnits() {
 		options.UnitProcessorCount = 1
 	}

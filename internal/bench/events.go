@@ -30,6 +30,8 @@ func (r *runner) runEvent(ctx context.Context, index int) (err error) {
 		err = r.relocateImages(ctx, index)
 	case event.Action == workload.InspectImages:
 		err = r.inspectImages(ctx, index)
+	case event.Action == workload.SnapshotImages:
+		err = r.snapshotImages(ctx, index)
 	default:
 		err = r.recreateImages(ctx, event)
 	}

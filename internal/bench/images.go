@@ -79,6 +79,9 @@ func (r *runner) startImage(ctx context.Context, created *image, hostIndex int, 
 }
 
 func (r *runner) deleteImage(ctx context.Context, deleted *image) error {
+	if err := r.deleteSnapshots(ctx, deleted); err != nil {
+		return err
+	}
 	err := callUntilApplied(ctx, r.admin, admin.DeleteImage, admin.DeleteImageRequest{Name: deleted.Name, Force: true}, http.StatusNotFound)
 	if err != nil {
 		return fmt.Errorf("delete image %s: %w", deleted.Name, err)
@@ -102,6 +105,9 @@ func callUntilApplied[Request, Response any](ctx context.Context, client *admin.
 // recreateImage replaces a claimed image by an empty one on the same host.
 func (r *runner) recreateImage(ctx context.Context, claimed *image) error {
 	if err := r.detachImage(ctx, claimed); err != nil {
+		return err
+	}
+	if err := r.verifySnapshots(ctx, claimed); err != nil {
 		return err
 	}
 	if err := r.deleteImage(ctx, claimed); err != nil {
@@ -148,13 +154,16 @@ func (r *runner) closeImages(ctx context.Context) error {
 	return r.forEachImage(func(stopped *image) error { return r.closeImage(ctx, stopped) })
 }
 
-// readBackImages reads each image on the host after its last owner.
+// readBackImages reads each image on the host after its last owner, and then its snapshots.
 func (r *runner) readBackImages(ctx context.Context) error {
 	r.logger.Print("reading back")
 	return r.forEachImage(func(written *image) error {
 		reader, err := r.openImage(ctx, written, (written.owner.HostIndex+1)%r.Workload.HostCount, host.OpenReadOnly)
 		if err == nil {
 			_, err = r.executeVerbs(ctx, reader, host.ReadBack, host.Close)
+		}
+		if err == nil {
+			err = r.verifySnapshots(ctx, written)
 		}
 		return err
 	})

@@ -86,6 +86,8 @@ func (o *Options) validate() error {
 		switch action := event.Action; {
 		case !o.startsCluster() && (action.IsNodeFault() || action.IsHostFault() && o.Machine.BypassesClient()):
 			return fmt.Errorf("event %s needs a cluster that the run starts itself; omit --config", action)
+		case action == workload.SnapshotImages && len(o.Machine.PeerURLs) > 0:
+			return fmt.Errorf("event %s needs a fencefs cluster, not a peer", action)
 		case (action.NeedsMirrors() || event.IsOnSecondary) && o.UnitReplicaCount < 2:
 			return fmt.Errorf("event %s needs --unit-replicas 2", action)
 		case action.NeedsAgents() && !o.UseAgents:

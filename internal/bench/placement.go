@@ -53,6 +53,7 @@ type image struct {
 	lastEpoch history.Epoch
 	// predecessors are the earlier owners whose successor has not yet saved a write.
 	predecessors []host.Attachment
+	snapshots    []snapshot
 }
 
 func newPlacement(w *workload.Workload) *placement {

@@ -44,6 +44,7 @@ type attachmentHeader struct {
 	epoch               Epoch
 	followedOwner       Epoch // Set for a reader, whose granules hold the owner's Checkpoint.
 	sectorsPerGranule   uint32
+	newestAllowed       WriteID       // Set for the reader of a snapshot.
 	lastIssued          atomic.Uint64 // WriteID.
 	verifiedSectorCount uint64
 	violationCount      uint64

@@ -11,13 +11,20 @@ type Checkpoint struct {
 	Owner Epoch
 	// SavedWrites holds its last saved write to each granule.
 	SavedWrites []WriteID
+	// LastIssued is at least every write that it had begun, and below all that it began later.
+	LastIssued WriteID
+}
+
+// NewEmptyCheckpoint returns the checkpoint of an owner that has issued nothing.
+func NewEmptyCheckpoint(owner Epoch) Checkpoint {
+	return Checkpoint{Owner: owner, LastIssued: owner.firstWrite()}
 }
 
 // TakeCheckpoint returns what an attachment has saved so far. Its process may be running, paused or dead.
 func (j *Journal) TakeCheckpoint(handle Handle) Checkpoint {
 	size := int(castBytes[recordHeader](j.memory[handle-wordSize:]).wordCount) * wordSize
 	owner := parseAttachment(j.memory[handle:][:size])
-	checkpoint := Checkpoint{Owner: owner.epoch}
+	checkpoint := Checkpoint{Owner: owner.epoch, LastIssued: WriteID(owner.lastIssued.Load())}
 	for index := range owner.granules {
 		checkpoint.SavedWrites = append(checkpoint.SavedWrites, owner.granules[index].saved)
 	}
@@ -32,6 +39,9 @@ func (r *Recorder) FollowOwner(checkpoint Checkpoint) {
 	}
 	r.followedOwner = checkpoint.Owner
 }
+
+// ExcludeWritesAfter declares that a reader reads a snapshot, which was complete when newest was the last issued write. Zero excludes none.
+func (r *Recorder) ExcludeWritesAfter(newest WriteID) { r.newestAllowed = newest }
 
 // RecordViolation records a breach that the caller has observed.
 func (r *Recorder) RecordViolation(promise Promise, err error) {
@@ -70,6 +80,8 @@ func (c *imageChecker) checkReaderGranule(reader *attachmentRecord, write WriteI
 		return "", nil
 	case write < saved:
 		return LatestRead, fmt.Errorf("read write %v, but write %v was saved", write, saved)
+	case reader.newestAllowed != 0 && write > reader.newestAllowed:
+		return LatestRead, fmt.Errorf("read write %v, which was issued after the snapshot had been taken", write)
 	default:
 		return c.checkOrigin(write, granuleIndex)
 	}

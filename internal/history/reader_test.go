@@ -37,3 +37,23 @@ func TestReaderBesideAnOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderOfASnapshot(t *testing.T) {
+	for name, expected := range map[string]Promise{"overwritten": LatestRead, "saved": "", "concurrent": "", "later": LatestRead} {
+		t.Run(name, func(t *testing.T) {
+			journal, data := newTestJournal(), map[string][]byte{}
+			owner, reader := attach(journal, testImage, 1), attach(journal, testImage, 2)
+			data["overwritten"] = writeSaved(owner, firstSpan)
+			data["saved"] = writeSaved(owner, firstSpan)
+			reader.FollowOwner(journal.TakeCheckpoint(owner.Handle()))
+			data["concurrent"], _ = writeUnsaved(owner, firstSpan)
+			reader.ExcludeWritesAfter(journal.TakeCheckpoint(owner.Handle()).LastIssued)
+			data["later"] = writeSaved(owner, firstSpan)
+			readData(reader, firstSpan, data[name])
+
+			var report Report
+			require.NoError(t, report.CheckJournals(journal.Bytes()))
+			requirePromise(t, report, expected)
+		})
+	}
+}

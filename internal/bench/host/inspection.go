@@ -10,6 +10,7 @@ import (
 // inspectImage reads the working set beside the image's owner, and then tries to save a write if that must fail.
 func (h *loadHost) inspectImage(ctx context.Context, image *openImage, command Command) error {
 	image.Recorder().FollowOwner(command.Checkpoint)
+	image.Recorder().ExcludeWritesAfter(command.NewestWrite)
 	if !image.isReadOnly { // The owner's host was silent. A write would take the image, and the owner's return revokes this tool.
 		h.memory.journal.Depose(image.Handle())
 		if !command.HasMemberFault {

@@ -119,6 +119,8 @@ type Command struct {
 	Attachment
 	Span       history.Span
 	Checkpoint history.Checkpoint
+	// NewestWrite, unless it is 0, tells Inspect that the image is a snapshot that has no later write.
+	NewestWrite history.WriteID
 	// HasMemberFault tells Inspect that the image's owner may have been silent at the open.
 	HasMemberFault bool
 	// DueTime is set by the Machine when the command reaches it.

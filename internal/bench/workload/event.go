@@ -58,6 +58,7 @@ const (
 	DeleteAndCreateImages Action = "delete_and_create_images"
 	RelocateImages        Action = "relocate_images"
 	InspectImages         Action = "inspect_images"
+	SnapshotImages        Action = "snapshot_images"
 )
 
 var (
@@ -70,7 +71,7 @@ var (
 	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
 	adminActions  = []Action{FenceHost, RemoveUnitReplica}
 	// scriptedActions are not drawn by AddRandomFaults.
-	scriptedActions = []Action{StopUnit, SlowUnitDisk, HangUnitDisk}
+	scriptedActions = []Action{StopUnit, SlowUnitDisk, HangUnitDisk, SnapshotImages}
 	allActions      = slices.Concat(commonActions, mediumActions, adminActions, scriptedActions)
 )
 
@@ -78,7 +79,9 @@ var (
 func (a Action) IsHostFault() bool { return slices.Contains(hostActions, a) }
 
 // IsNodeFault reports whether a needs control over the processes of the cluster.
-func (a Action) IsNodeFault() bool { return !a.IsHostFault() && !slices.Contains(imageActions, a) }
+func (a Action) IsNodeFault() bool {
+	return !a.IsHostFault() && !slices.Contains(imageActions, a) && a != SnapshotImages
+}
 
 // NeedsMirrors reports whether a applies only to units with two replicas.
 func (a Action) NeedsMirrors() bool {
