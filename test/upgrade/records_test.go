@@ -14,8 +14,10 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// replaceByRing starts a replica with this release and an empty ring.
+// replaceByRing starts a replica with this release and an empty ring, and waits until it is resynchronized.
 func (c *cluster) replaceByRing(name string) {
+	const epoch = "fencefs_unit_mirror_epoch"
+	previousEpoch := c.readMetric(name, epoch)
 	c.stopNode(name)
 	c.wipeNode(name)
 	settings, path := config.NewUnit(), c.findNode(name).ConfigPath
@@ -24,10 +26,13 @@ func (c *cluster) replaceByRing(name string) {
 	require.NoError(c.t, config.Save(path, &settings))
 	c.startNode(c.CLI, name)
 	c.waitForNode(name)
+	// A leader of 0.3.0 reports the health of its last poll, which can predate the stop.
+	testcluster.WaitUntil(c.t, name+" is in a new epoch", func() bool { return c.readMetric(name, epoch) > previousEpoch })
+	c.waitForNode(name)
 }
 
-func (c *cluster) readPrimaryMetric(metricName string) float64 {
-	families, err := top.ScrapeMetrics(c.t.Context(), strings.TrimPrefix(c.findNode("unit0b").BaseURL, "http://"))
+func (c *cluster) readMetric(name, metricName string) float64 {
+	families, err := top.ScrapeMetrics(c.t.Context(), strings.TrimPrefix(c.findNode(name).BaseURL, "http://"))
 	require.NoError(c.t, err)
 	metric := families[metricName].GetMetric()[0]
 	return metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
@@ -50,17 +55,17 @@ func TestRingPairEntersRecordReplicationAtTheRiseWithoutAFullCopy(t *testing.T) 
 	c.startNode(testcluster.NewCLI(t, binary), "unit0a")
 	c.waitForNode("unit0a")
 	c.replaceByRing("unit0a")
-	beforeRise := c.readPrimaryMetric(copiedBytes)
-	if c.readPrimaryMetric(sendsRecords) != 0 {
+	beforeRise := c.readMetric("unit0b", copiedBytes)
+	if c.readMetric("unit0b", sendsRecords) != 0 {
 		t.Error("the pair sends records before the rise")
 	}
 
 	for _, name := range strings.Fields("server0 server1 server2 host0 host1") {
 		c.upgradeNode(name)
 	}
-	testcluster.WaitUntil(t, "the pair sends records", func() bool { return c.readPrimaryMetric(sendsRecords) == 1 })
+	testcluster.WaitUntil(t, "the pair sends records", func() bool { return c.readMetric("unit0b", sendsRecords) == 1 })
 	c.waitForNewestVersion()
-	if copied := int(c.readPrimaryMetric(copiedBytes) - beforeRise); copied >= len(cold)/2 {
+	if copied := int(c.readMetric("unit0b", copiedBytes) - beforeRise); copied >= len(cold)/2 {
 		t.Errorf("the change of protocol copied %d bytes, with %d bytes of unchanged data", copied, len(cold))
 	}
 	c.upgradeNode("unit0b") // The other replica serves.
