@@ -138,6 +138,20 @@ func TestDamagedBlockUnderTwoDamagedTablesIsRepairedFromAStaleSecondary(t *testi
 	requireIntactReplicas(t, u)
 }
 
+// The secondary has outdated copies of blocks 0 to 15, and current ones of the damaged blocks.
+func TestDamagedBlocksUnderTwoDamagedTablesAreRepairedFromAStaleSecondary(t *testing.T) {
+	skipWithoutRing(t)
+	t.Parallel()
+	u, _ := startDegradedPair(t, true)
+	for _, name := range ringTableFileNames[:2] {
+		writeFirstPage(t, u.Processes[0], name, make([]byte, base.BlockSize))
+	}
+	for _, index := range []int64{20, 21, 22, 100, 255} {
+		writePage(t, u.Processes[0], ringHomeFileName, index, bytes.Repeat([]byte{byte(index)}, base.BlockSize))
+	}
+	requireIntactReplicas(t, u)
+}
+
 func TestLostWritesToTheRingNeverGiveTheOldDataOfAPeer(t *testing.T) {
 	skipWithoutRing(t)
 	t.Parallel()

@@ -27,6 +27,8 @@ type link struct {
 	peerCounter uint64
 	// needsBaseline is from that reply too.
 	needsBaseline bool
+	// checksumRecoveries has the sync.OnceValue of each region for which recoverChecksums has run.
+	checksumRecoveries sync.Map
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
 	ended chan struct{}
 	err   error

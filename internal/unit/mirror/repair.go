@@ -3,12 +3,16 @@ package mirror
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // maxStreamDelay is how long after the loss of a stream, or the start of an epoch, a repair waits for the next.
@@ -16,6 +20,9 @@ const maxStreamDelay = 3 * time.Second
 
 // maxCounterLead covers the flushes in flight at a crash. Gaps are random within 2^40, so another history is this close once in 2^24.
 const maxCounterLead = 1 << 16
+
+// concurrentFetchCount hides the latency of the stream.
+const concurrentFetchCount = 16
 
 var (
 	errNoStream     = errors.New("no mirror to repair it from")
@@ -129,6 +136,9 @@ func (v *Volume) restoreBlock(link *link, offset base.DeviceOffset) error {
 // restoreProvenBlock is restoreBlock for a ring whose secondary is not in sync.
 // The checksum is the whole proof, so no change has to wait for that secondary.
 func (v *Volume) restoreProvenBlock(link *link, offset base.DeviceOffset) error {
+	if err := v.recoverChecksums(link, offset); err != nil {
+		return err
+	}
 	content, err := v.fetchLastVersion(link, offset)
 	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
 	if v.store.Read(make([]byte, base.BlockSize), offset) == nil { // It was overwritten or repaired meanwhile.
@@ -141,6 +151,34 @@ func (v *Volume) restoreProvenBlock(link *link, offset base.DeviceOffset) error 
 		return err
 	}
 	return v.writeRepairedBlock(content, offset)
+}
+
+// recoverChecksums offers the store the checksums of the secondary's copies, if it has lost that of the block at offset.
+// It does so once for each region and stream, before a catch-up can invalidate those copies. Its errors are the stream's.
+func (v *Volume) recoverChecksums(link *link, offset base.DeviceOffset) error {
+	if checksum, _ := v.store.GetChecksum(offset); checksum != store.UnknownChecksum {
+		return nil
+	}
+	const regionSize = ring.BlocksPerRegion * base.BlockSize
+	region := base.NewRange(offset-offset%regionSize, regionSize).Intersect(v.getBounds())
+	recovery, _ := link.checksumRecoveries.LoadOrStore(region.Start, sync.OnceValue(func() error {
+		var checksums [ring.BlocksPerRegion]ring.Checksum
+		var group errgroup.Group
+		group.SetLimit(concurrentFetchCount)
+		for index := range region.Length() / base.BlockSize { // A longer fetch would fail at one corrupt copy.
+			group.Go(func() error {
+				reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, base.NewRange(region.Start+base.DeviceOffset(index*base.BlockSize), base.BlockSize)))
+				checksums[index] = ring.ComputeChecksum(reply.Payload)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		_ = v.store.GetRecordLog().RecoverChecksums(ring.BlockAt(offset), &checksums) // The next read of the block reports a failure.
+		return nil
+	}))
+	return recovery.(func() error)()
 }
 
 func (v *Volume) writeRepairedBlock(content []byte, offset base.DeviceOffset) error {

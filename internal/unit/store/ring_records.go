@@ -21,9 +21,10 @@ type Position struct {
 // RecordLog is the part of a ring store that record replication uses. The store keeps the invariant of
 // package lineage by itself: whatever it was used for before, it forks a branch before it numbers a change.
 type RecordLog interface {
-	// ReadVersions and ListChanges are those of ring.Store.
+	// ReadVersions, ListChanges and RecoverChecksums are those of ring.Store.
 	ReadVersions(buffer []byte, first ring.BlockNumber, versions []ring.Change) error
 	ListChanges(since ring.Sequence, extent base.DeviceRange, visit func(ring.Change) error) error
+	RecoverChecksums(block ring.BlockNumber, mirror *[ring.BlocksPerRegion]ring.Checksum) error
 
 	// Lead returns the position on this process's own branch.
 	Lead() (Position, error)

@@ -16,3 +16,7 @@ The alternative was to try the secondary's copies against the digest. That needs
 **The first fix could serve damaged blocks.** Its digest was FNV-1a of 32 bits. Trying 256 candidates against it let several damaged blocks pass for one about once in 2^24 such regions.
 A second model tester also found that its multiplication carries only upwards, so two errors in the top bit of their checksums always cancelled, and both blocks were served (`TestEqualErrorsOfTwoBlocksAreNeverServed`).
 The digest is now XXH64, in bytes that the record had spare. All candidates together pass wrongly less than once in 2^42, while one damaged block passes its own checksum once in 2^32.
+
+**Several damaged blocks.** If the stale secondary has their current copies, a proof exists: some combination of the two replicas' checksums has the digest. The XOR is linear, so Gaussian elimination decides 32 of the differing blocks,
+and up to 2^21 combinations of the others are tried, the smallest first (`TestDamagedBlocksUnderTwoDamagedTablesAreRepairedFromAStaleSecondary`). Two cases stay open. A larger search is infeasible in general.
+And a sweep of a later write to the region replaces the digest; keeping it would also need the old checksum of every block that is overwritten afterwards.

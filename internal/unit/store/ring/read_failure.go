@@ -20,12 +20,18 @@ func readWithRetry(source device, reads []transfer) (unreadable []transfer) {
 		for index := 0; failed.err != nil && index < len(failed.buffer)/blockSize; index++ {
 			single := []transfer{{file: failed.file, offset: failed.offset + int64(index)*blockSize, buffer: sliceBlock(failed.buffer, index)}}
 			if source.readBatch(single); single[0].err != nil {
-				clear(single[0].buffer[copy(single[0].buffer, "fencefs: unreadable block"):])
+				markUnreadable(single[0].buffer)
 				unreadable = append(unreadable, single[0])
 			}
 		}
 	}
 	return unreadable
+}
+
+// markUnreadable gives block the content that stands in for an unreadable one, and returns it.
+func markUnreadable(block []byte) []byte {
+	clear(block[copy(block, "fencefs: unreadable block"):])
+	return block
 }
 
 // readFailure is the state of a background step that cannot read what it is about to replace or free.

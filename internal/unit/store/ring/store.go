@@ -43,6 +43,9 @@ type Store interface {
 	ListChanges(since Sequence, extent base.DeviceRange, visit func(Change) error) error
 	// ListDamagedRanges returns the regions that had an invalid block at Open, or have lost an entry since. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
+	// RecoverChecksums tries to rebuild the lost entries of the region of block from the data and the checksums of
+	// a mirror's copies. Those may be of any age, because the result counts only if it has the directory's digest.
+	RecoverChecksums(block BlockNumber, mirror *[BlocksPerRegion]Checksum) error
 
 	// Append applies record, or nothing if it fails. It blocks while the log is full.
 	// The last change of a block wins, whatever its Number.

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -19,6 +20,27 @@ const (
 // If some entries stay lost, it fills in unknownVersion, writes nothing, and returns a read error that may be the cause.
 // The caller holds the page's mutex.
 func (e *engine) recoverPage(region regionNumber, page tablePage) (readError error) {
+	return e.recoverPageWithMirror(region, page, nil)
+}
+
+func (e *engine) RecoverChecksums(block BlockNumber, mirror *[BlocksPerRegion]Checksum) error {
+	if err := cmp.Or(validateBlocks(block, 1, e.options.Size), e.getFailure()); err != nil {
+		return err
+	}
+	e.readers.RLock()
+	defer e.readers.RUnlock()
+	e.mutex.Lock()
+	hasPage := e.home.getShard(block).getRecord(block.region()).position > 0
+	e.mutex.Unlock()
+	if !hasPage {
+		return nil
+	}
+	defer e.home.lockPage(block.region()).Unlock()
+	return e.recoverPageWithMirror(block.region(), make(tablePage, blockSize), (*regionChecksums)(mirror))
+}
+
+// recoverPageWithMirror is recoverPage that also tries the checksums of mirror, unless that is nil.
+func (e *engine) recoverPageWithMirror(region regionNumber, page tablePage, mirror *regionChecksums) (readError error) {
 	owner, address := e.home.getOwner(region), region.getPageAddress()
 	e.mutex.Lock()
 	record := *owner.getRecord(region)
@@ -26,7 +48,7 @@ func (e *engine) recoverPage(region regionNumber, page tablePage) (readError err
 	copies := owner.tables.readCopies(e.device, region.tableOffset())[0]
 	lost := address.mergeCopies(page, copies.contents, record.position)
 	if lost != 0 {
-		isRebuilt, dataError := e.rebuildSectors(region, &record, page, lost)
+		isRebuilt, dataError := e.rebuildSectors(region, &record, page, lost, mirror)
 		if !isRebuilt {
 			e.markDamaged(region)
 			readError = errors.Join(copies.readError, dataError)
@@ -50,7 +72,7 @@ func (e *engine) recoverPage(region regionNumber, page tablePage) (readError err
 // taken from the log or computed from the data, and count only if they have the record's digest (rule 7e). One damaged
 // block gets its checksum from the record's parity, so that it alone is corrupt, and a mirror can prove its copy.
 // Change numbers cannot be rebuilt, so each block gets the highest of the region.
-func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page tablePage, lost sectorSet) (isRebuilt bool, readError error) {
+func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page tablePage, lost sectorSet, mirror *regionChecksums) (isRebuilt bool, readError error) {
 	checksums, changed := e.findLoggedChecksums(region, record.position)
 	var unknown blockSet
 	for index := range BlocksPerRegion {
@@ -66,7 +88,7 @@ func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page 
 	}
 	readError = e.computeHomeChecksums(region, &unknown, checksums)
 	isRebuilt = readError == nil && (checksums.computeDigest() == record.digest || !hasRule(ruleVerifyRebuiltPage))
-	if !isRebuilt && checksums.correctOne(record, &unknown) {
+	if !isRebuilt && (checksums.correctOne(record, &unknown) || mirror != nil && checksums.correctFromMirror(record, &unknown, mirror)) {
 		isRebuilt = true
 		e.markDamaged(region)
 	}

@@ -42,6 +42,10 @@ func (s unavailableStore) AllocationStatus(base.DeviceRange) (Allocation, error)
 	return Allocation{}, s.err
 }
 
+func (s unavailableStore) RecoverChecksums(BlockNumber, *[BlocksPerRegion]Checksum) error {
+	return s.err
+}
+
 func (s unavailableStore) ListChanges(Sequence, base.DeviceRange, func(Change) error) error {
 	return s.err
 }
