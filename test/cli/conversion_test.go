@@ -4,19 +4,15 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
-	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 // newLogPair returns a cluster of one pair with the log engine, whose image vm1 holds data.
 func newLogPair(t *testing.T, data []byte) operator {
-	o := newOperator(t, testcluster.Options{
-		ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: func(unit *config.Unit) { unit.StoreEngine = "log" },
-	})
+	o := newLogCluster(t, 1, 2)
 	o.importImage("vm1", "unit0", data)
 	return o
 }
