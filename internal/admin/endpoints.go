@@ -25,7 +25,9 @@ type Endpoint[Request, Response any] struct {
 var (
 	GetStatus    = Endpoint[Empty, Status]{"/v1/status", true}
 	CheckCluster = Endpoint[Empty, CheckReport]{"/v1/check", true}
-	ListEvents   = Endpoint[Empty, []Event]{"/v1/events", true}
+	// CheckClusterDeeply also reads every map page of the units' layers.
+	CheckClusterDeeply = Endpoint[Empty, CheckReport]{"/v1/check/deep", true}
+	ListEvents         = Endpoint[Empty, []Event]{"/v1/events", true}
 	// ProtectBackup makes the reuse logs keep, for a day, what a server's state of about now needs.
 	ProtectBackup = Endpoint[Empty, Empty]{"/v1/backup/protect", true}
 	// AcknowledgeDisk ends the warning that a server or unit replica has joined with an empty disk.

@@ -67,13 +67,19 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Check the metadata against itself and the units",
-		Long: `Finds leaked or doubly owned extents, and keys that a unit has registered but the
-cluster does not consider live. It changes nothing, can run under load, and exits
-with 0 if the cluster is consistent.`,
+		Long: `Finds leaked or doubly owned extents, keys that a unit has registered but the
+cluster does not consider live, and layers of snapshots and clones that differ between
+the metadata and a unit. It changes nothing, can run under load, and exits with 0 if the
+cluster is consistent.`,
 	}
+	isDeep := command.Flags().Bool("deep", false, "also read the map pages of all layers, and verify that each of their blocks has one owner")
 	useJSON := addJSONFlag(command)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
-		report, err := admin.CheckCluster.Call(ctx, s.client, admin.Empty{})
+		endpoint := admin.CheckCluster
+		if *isDeep {
+			endpoint = admin.CheckClusterDeeply
+		}
+		report, err := endpoint.Call(ctx, s.client, admin.Empty{})
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,8 @@ import (
 // A layer sees the extents of its file whose birth is at most its ID, and in their gaps what Layering.Parent sees.
 //
 // A layer is written only while it is a head. It has a handle on each unit on which its parent has
-// one, so on a unit its parent is either the same layer or none.
+// one, so on a unit its parent is either the same layer or none. Only a restore leaves hidden layers that
+// lack such a handle (restore_layers.go); the parent on that unit is then the nearest ancestor that has one.
 
 // LayerID identifies a layer. A later layer has a higher one, so a child's exceeds its parent's. 0 is none.
 type LayerID uint64
@@ -36,7 +37,8 @@ type Layering struct {
 	PlainFrom LayerID
 	// Parent is the layer of another file from which a clone inherits extents.
 	Parent LayerID
-	// RollbackTarget is the snapshot's layer from BeginRollback until FinishRollback.
+	// RollbackTarget is the snapshot's layer from BeginRollback until FinishRollback. It is the
+	// head itself if a restore has added that, so that the rollback only puts it on the units.
 	RollbackTarget LayerID
 	// SnapshotName is empty unless the file is a snapshot.
 	SnapshotName string
@@ -131,9 +133,13 @@ type LayerRows map[base.UnitID][]base.LayerRow
 
 func (s *State) newLayerRow(layer Layer, assigned UnitHandle, state base.LayerState) base.LayerRow {
 	row := base.LayerRow{Handle: assigned.Handle, File: layer.File, Generation: uint64(layer.ID), State: state}
-	if parent, found := s.GetLayer(layer.Parent).FindHandle(assigned.Unit); found {
-		row.Parent = parent
-	}
+	s.findAncestor(layer.Parent, func(ancestor Layer) bool {
+		handle, found := ancestor.FindHandle(assigned.Unit)
+		if found {
+			row.Parent = handle
+		}
+		return found
+	})
 	return row
 }
 

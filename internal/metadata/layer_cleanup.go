@@ -153,6 +153,7 @@ func (c ForgetLayer) apply(s *State) (None, error) {
 // HomeCopy is an extent, with its plain address, that only one layer and its descendants see.
 type HomeCopy struct {
 	base.Extent
+	// Handle is base.PlainHandle if that layer has no row on the extent's unit, and so nothing to copy.
 	Handle base.LayerHandle
 }
 
@@ -185,7 +186,10 @@ func (s *State) ListHomeCopies(id base.FileID, start base.FileOffset) (copies []
 	}) {
 		birth, _ := s.births.find(id, extent.Range.Start)
 		ancestor, _ := findCommonAncestor(layers, birth)
-		handle, _ := ancestor.FindHandle(extent.Unit)
+		handle, found := ancestor.FindHandle(extent.Unit)
+		if !found {
+			handle = base.PlainHandle
+		}
 		copies = append(copies, HomeCopy{extent, handle})
 	}
 	return copies

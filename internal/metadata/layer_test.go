@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -290,23 +289,4 @@ func TestLostUnitIsRemovedOnceItsLayeredImagesAreDeleted(t *testing.T) {
 	mustApply(f, RemoveUnit{Unit: unit})
 	f.runCleanups()
 	requireEqual(f, "layer count", f.layers.Len(), 0)
-}
-
-func TestRestoreOfLayersIsExactOrRefused(t *testing.T) {
-	f := newFixture(t, 1)
-	image := f.createImage("image")
-	f.writeExtent(image, 0)
-	snapshot := f.createSnapshot(image, "first")
-	unit, _ := f.GetUnit(1)
-	exact := ArchivedUnit{Replicas: unit.Replicas, Mirror: unit.Mirror}
-	old, newer := exact, exact
-	old.IsOld, newer.Zeroing.StartedIndex = true, f.GetArchive().Position.Index+1
-	before, expected := f.encodeSnapshot(), f.mapExtent(snapshot, 0)
-	for _, units := range []map[base.UnitID]ArchivedUnit{nil, {1: old}, {1: newer}} {
-		_, err := f.PrepareArchiveRestore(ArchiveRestoreInput{Term: RestoreTermGap, Units: units})
-		requireEqual(f, "restore is refused", err != nil && bytes.Equal(f.encodeSnapshot(), before), true)
-	}
-	_, err := f.PrepareArchiveRestore(ArchiveRestoreInput{Term: RestoreTermGap, Units: map[base.UnitID]ArchivedUnit{1: exact}})
-	requireEqual(f, "error of the exact restore", err, nil)
-	requireEqual(f, "extent of the snapshot", f.mapExtent(snapshot, 0), expected)
 }

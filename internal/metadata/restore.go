@@ -62,6 +62,7 @@ type RestoreReport struct {
 	RemovedHosts []string
 	// MediatedHosts get no layouts until they are removed and added again.
 	MediatedHosts []string
+	Layers        LayerReport
 }
 
 // PrepareRestore turns the unreplicated state of a backup into one that is safe
@@ -264,19 +265,19 @@ func (s *State) SelectDirtyRanges(unit base.UnitID, ranges []base.DeviceRange) (
 	return selected
 }
 
-// ListUnitPaths returns the paths of the files that have storage on unit. It scans all files.
+// ListUnitPaths returns the paths of the files that have storage or a layer on unit, snapshots included. It scans all files.
 func (s *State) ListUnitPaths(unit base.UnitID) (paths []string) {
-	s.walkFiles(RootID, "", func(filePath string, file File) {
-		if _, hasStorage := s.usage.Get(file.ID, unit); hasStorage {
+	s.walkFilesAndSnapshots(func(filePath string, file File) {
+		if slices.Contains(s.listStorageUnits(file), unit) {
 			paths = append(paths, filePath)
 		}
 	})
 	return paths
 }
 
-// ListPaths returns the paths of all files but the directories.
+// ListPaths returns the paths of all files and snapshots, but not of the directories.
 func (s *State) ListPaths() (paths []string) {
-	s.walkFiles(RootID, "", func(filePath string, _ File) { paths = append(paths, filePath) })
+	s.walkFilesAndSnapshots(func(filePath string, _ File) { paths = append(paths, filePath) })
 	return paths
 }
 
@@ -288,6 +289,16 @@ func (s *State) FindPath(id base.FileID) (foundPath string) {
 		}
 	})
 	return foundPath
+}
+
+// walkFilesAndSnapshots visits each image before its snapshots.
+func (s *State) walkFilesAndSnapshots(visit func(filePath string, file File)) {
+	s.walkFiles(RootID, "", func(filePath string, file File) {
+		visit(filePath, file)
+		for _, snapshot := range s.ListSnapshots(file.ID) {
+			visit(filePath+snapshotSeparator+snapshot.Name, snapshot.File)
+		}
+	})
 }
 
 // walkFiles visits the files below directory, whose path is prefix.

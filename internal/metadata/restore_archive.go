@@ -16,6 +16,9 @@ type ArchivedUnit struct {
 	IsOld bool
 	// ForeignRanges may hold the data of another file than the one that the state maps there.
 	ForeignRanges []base.DeviceRange
+	// LayerRows is its whole layer table. If AreLayersUnknown, that is unreadable, and the state's layers on it stay.
+	LayerRows        []base.LayerRow
+	AreLayersUnknown bool
 }
 
 // ArchiveRestoreInput describes the units and the new history.
@@ -34,9 +37,6 @@ type ArchiveRestoreInput struct {
 // an extent or a relocation that the state has not committed. Only ForeignRanges and the missing units leave holes.
 func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
-	if err := s.checkLayersRestorable(input); err != nil {
-		return RestoreReport{}, err
-	}
 	s.SetHistory(input.History)
 	s.endClientState()
 	for _, relocation := range s.relocations.Values() {
@@ -68,8 +68,12 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 		}
 	}
 	storage.unmapStorage(func(id base.UnitID) bool { return !slices.Contains(absentIDs, id) })
+	layers, err := storage.restoreLayers(input)
 	report := storage.listLosses()
-	err := s.beginRestoredTerm(input.Term)
+	storage.dropUnmappedBirths()
+	if report.Layers = layers; err == nil {
+		err = s.beginRestoredTerm(input.Term)
+	}
 	if err == nil {
 		err = s.removeAbsentUnits(absentIDs, nil)
 	}

@@ -1,34 +1,336 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/metadata/table"
 )
 
-// HasHadLayers reports whether a snapshot has ever been prepared. The units may then have redirected
-// saved writes that an earlier state does not find, and have merged layers that it still reads.
-func (s *State) HasHadLayers() bool { return s.last.Layer != 0 }
-
-// NewInexactRestoreError explains why a cluster that HasHadLayers is not restored.
-func NewInexactRestoreError(cause string) error {
-	return fmt.Errorf("%w: the cluster has had snapshots, so only an exact restore from its archive is supported, but %s", ErrLayered, cause)
+// layerRestore rebuilds the layers of the files for which a unit's table is older or newer than the state.
+//
+// The tables win, since they say where the saved writes are. A row keeps its content until it is deleted, so a snapshot
+// stays if it has all its rows. Every other row becomes a hidden layer, and an image gets a new head under its newest.
+// The leader adds that head to the units as it does for a rollback, and the usual cleanup then merges the hidden layers.
+type layerRestore struct {
+	*storageReset
+	tables []layerTable
+	// fileIDs have a mismatch, in ascending order. previousHeads are their heads in the state.
+	fileIDs       []base.FileID
+	previousHeads map[base.FileID]LayerID
+	// lostLayers lack a usable row on some unit. isOverwritten is set if that unit is not older than
+	// the state, so that the home of their extents may have later data.
+	lostLayers map[LayerID]layerLoss
+	report     LayerReport
 }
 
-// checkLayersRestorable refuses a restore after which the layers of the state and of the units could differ.
-func (s *State) checkLayersRestorable(input ArchiveRestoreInput) error {
-	if !s.HasHadLayers() {
-		return nil
-	}
-	for id, unit := range s.units.All() {
-		restored, isPresent := input.Units[id]
-		needsUnit := func(file File) bool { return file.IsLayered() && slices.Contains(s.ListFileUnits(file), id) }
-		switch {
-		case restored.Zeroing.StartedIndex > s.last.Archive.Position.Index:
-			return NewInexactRestoreError(fmt.Sprintf("unit %q is newer than the metadata", unit.Name))
-		case isPresent && !restored.IsOld && len(restored.ForeignRanges) == 0:
-		case s.HasLayers(id) || slices.ContainsFunc(s.files.Values(), needsUnit):
-			return NewInexactRestoreError(fmt.Sprintf("unit %q has layered images, and is missing or has an old disk", unit.Name))
+type layerLoss struct{ isOverwritten bool }
+
+// LayerReport lists the paths that a restore affects because the units' layer tables differ from the state.
+type LayerReport struct {
+	// NewerPaths are the images of which a unit that is not old has other layers. They keep the writes to those.
+	NewerPaths []string
+	// DeletedSnapshotPaths lack a layer on some unit.
+	DeletedSnapshotPaths []string
+	// DetachedPaths have holes where they inherited from a snapshot that a unit no longer has.
+	DetachedPaths []string
+	// HasNewerLayers also covers the files that the state does not have.
+	HasNewerLayers bool
+}
+
+// restoreLayers follows unmapStorage, and precedes the abandonment of the prepared layers.
+func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, error) {
+	l := &layerRestore{storageReset: r, lostLayers: map[LayerID]layerLoss{}, previousHeads: map[base.FileID]LayerID{}}
+	for _, id := range r.units.Keys() {
+		if unit, isPresent := input.Units[id]; isPresent {
+			l.compareTable(id, unit)
+		} else {
+			r.dropUnitLayers(id)
 		}
 	}
+	// A generation orders the layers of every history, so two restores of one backup must not issue the same.
+	r.last.Layer = max(r.last.Layer+restoreIdentifierGap, LayerID(input.Term)*(restoreIdentifierGap/RestoreTermGap))
+	slices.Sort(l.fileIDs)
+	l.fileIDs = slices.Compact(l.fileIDs)
+	slices.Sort(l.report.NewerPaths)
+	l.report.NewerPaths = slices.Compact(l.report.NewerPaths)
+	if len(l.fileIDs) == 0 {
+		return l.report, nil
+	}
+	l.adoptRows()
+	l.detachClones()
+	for _, id := range l.fileIDs {
+		l.hideLayers(id)
+	}
+	l.dropLayersWithoutRows()
+	for _, id := range l.fileIDs {
+		if err := l.addHead(id); err != nil {
+			return l.report, err
+		}
+		l.resumeRemovals(id)
+		r.undo.Commit()
+	}
+	return l.report, nil
+}
+
+// resumeRemovals continues the removal of the layers that a unit has deleted.
+func (l *layerRestore) resumeRemovals(id base.FileID) {
+	for _, layer := range l.ListLayers(id) {
+		if child, hasAtMostOne := l.findOnlyChild(layer.ID); l.isDeleted(layer.ID) && hasAtMostOne && (child.ID == 0 || child.File == id) {
+			l.setLayerStatus(layer.ID, LayerRemoving, 0)
+		}
+	}
+}
+
+func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
+	rows := unit.LayerRows
+	if unit.AreLayersUnknown {
+		rows = l.ListLayerRows(base.LayerLive, l.layersByHandle.Values(id)...)[id]
+	}
+	t := newLayerTable(id, rows)
+	l.tables = append(l.tables, t)
+	for _, mismatch := range l.CompareLayerTable(id, rows) {
+		image, isFound := l.files.Get(mismatch.File)
+		l.fileIDs, l.previousHeads[mismatch.File] = append(l.fileIDs, mismatch.File), image.Layering.Layer
+		if row := t.byLayer[mismatch.Layer]; row.State == base.LayerAbsent || row.State == base.LayerDeleted {
+			l.lostLayers[mismatch.Layer] = layerLoss{l.lostLayers[mismatch.Layer].isOverwritten || !unit.IsOld}
+		}
+		if unit.IsOld {
+			continue
+		}
+		if l.report.HasNewerLayers = true; isFound {
+			l.report.NewerPaths = append(l.report.NewerPaths, image.Image.Name)
+		}
+	}
+}
+
+// adoptRows gives the layers of l.fileIDs exactly the handles and the ancestors that the tables have.
+func (l *layerRestore) adoptRows() {
+	for _, id := range l.fileIDs {
+		for _, layer := range l.ListLayers(id) {
+			for _, assigned := range layer.Handles {
+				l.layersByHandle.Delete(assigned.Unit, assigned.Handle)
+			}
+			layer.Handles = nil
+			l.layers.Set(layer.ID, layer)
+		}
+	}
+	var adopted []LayerID
+	for _, t := range l.tables {
+		for _, id := range slices.Sorted(maps.Keys(t.byLayer)) {
+			row := t.byLayer[id]
+			if _, isRestored := slices.BinarySearch(l.fileIDs, row.File); !isRestored {
+				continue
+			}
+			layer, isKnown := l.layers.Get(id)
+			if !isKnown {
+				layer = Layer{ID: id, File: row.File, Status: LayerHidden}
+				l.layersByFile.Set(row.File, id, None{})
+			}
+			layer.Handles = append(slices.Clip(layer.Handles), UnitHandle{t.unit, row.Handle})
+			l.layers.Set(id, layer)
+			l.layersByHandle.Set(t.unit, row.Handle, id)
+			l.last.Layer, adopted = max(l.last.Layer, id), append(adopted, id)
+		}
+	}
+	slices.Sort(adopted)
+	for _, id := range slices.Compact(adopted) {
+		l.adoptParent(l.GetLayer(id))
+	}
+}
+
+// adoptParent takes the nearest of the parents of layer on its units, unless its own explains them all.
+func (l *layerRestore) adoptParent(layer Layer) {
+	var nearest LayerID
+	isExpected := true
+	for _, t := range l.tables {
+		if row, hasRow := t.byLayer[layer.ID]; hasRow {
+			nearest, isExpected = max(nearest, t.getParent(row)), isExpected && l.hasExpectedParent(t, row, layer)
+		}
+	}
+	if !isExpected {
+		l.setLayerParent(layer.ID, nearest)
+	}
+}
+
+func (s *State) setLayerParent(id, parent LayerID) {
+	layer := s.GetLayer(id)
+	s.layersByParent.Delete(layer.Parent, id)
+	if layer.Parent = parent; parent != 0 {
+		s.layersByParent.Set(parent, id, None{})
+	}
+	s.layers.Set(id, layer)
+}
+
+func (s *State) isLayerAncestor(ancestor, id LayerID) bool {
+	return s.findAncestor(id, func(layer Layer) bool { return layer.ID == ancestor }).ID == ancestor
+}
+
+// findNewestLayer returns the highest layer of a file that has a row and is deleted on no unit, or the zero Layer.
+func (l *layerRestore) findNewestLayer(id base.FileID, tables ...layerTable) Layer {
+	for _, layer := range slices.Backward(l.ListLayers(id)) {
+		if slices.ContainsFunc(tables, func(t layerTable) bool { return t.hasRow(layer.ID) }) && !l.isDeleted(layer.ID) {
+			return layer
+		}
+	}
+	return Layer{}
+}
+
+func (l *layerRestore) isDeleted(id LayerID) bool {
+	return slices.ContainsFunc(l.tables, func(t layerTable) bool { return t.byLayer[id].State == base.LayerDeleted })
+}
+
+// detachClones ends the inheritance of each clone that would otherwise read the later data of its template.
+func (l *layerRestore) detachClones() {
+	isDetached := map[base.FileID]bool{}
+	for _, file := range slices.Concat(l.files.Values(), l.deletedFiles.Values(), l.hiddenFiles.Values()) {
+		parent, newest := file.Layering.Parent, l.findNewestLayer(file.ID, l.tables...).ID
+		isDetached[file.ID] = parent != 0 && (l.lostLayers[parent].isOverwritten || newest != 0 && !l.isLayerAncestor(parent, newest))
+	}
+	l.walkFilesAndSnapshots(func(filePath string, file File) {
+		if slices.ContainsFunc(l.getLayerView(file.Layering.Layer).levels, func(level Layer) bool { return isDetached[level.File] }) {
+			l.report.DetachedPaths = append(l.report.DetachedPaths, filePath)
+		}
+	})
+	for id, isTrue := range isDetached {
+		if isTrue {
+			l.changeLayering(id, func(layering *Layering) { layering.Parent = 0 })
+		}
+	}
+}
+
+// changeLayering changes a file that may be deleted or hidden.
+func (s *State) changeLayering(id base.FileID, change func(*Layering)) {
+	for _, files := range [...]*table.Map[base.FileID, File]{&s.files, &s.deletedFiles, &s.hiddenFiles} {
+		if file, isFound := files.Get(id); isFound {
+			change(&file.Layering)
+			files.Set(id, file)
+		}
+	}
+}
+
+// hideLayers hides all layers of a file but those of its intact snapshots, and deletes the other snapshots.
+func (l *layerRestore) hideLayers(id base.FileID) {
+	for _, layer := range l.ListLayers(id) {
+		_, isLost := l.lostLayers[layer.ID]
+		snapshot, err := l.GetSnapshot(layer.Snapshot)
+		if err == nil && !isLost {
+			continue
+		}
+		if err == nil {
+			_, _ = DeleteSnapshot{File: snapshot.ID, Force: true}.apply(l.State) // It fails only where GetSnapshot does.
+			l.report.DeletedSnapshotPaths = append(l.report.DeletedSnapshotPaths, snapshot.Image.Name)
+		}
+		if layer.Status == LayerLive {
+			l.changeLayering(cmp.Or(layer.Snapshot, id), func(layering *Layering) { layering.Layer = 0 })
+		}
+		l.setLayerStatus(layer.ID, LayerHidden, 0)
+	}
+}
+
+// dropLayersWithoutRows keeps only those from which a clone inherits extents.
+func (l *layerRestore) dropLayersWithoutRows() {
+	isInherited := map[LayerID]bool{}
+	for _, file := range slices.Concat(l.files.Values(), l.deletedFiles.Values(), l.hiddenFiles.Values()) {
+		isInherited[file.Layering.Parent] = true
+	}
+	for _, id := range l.fileIDs {
+		for _, layer := range l.ListLayers(id) {
+			if layer = l.GetLayer(layer.ID); len(layer.Handles) > 0 || layer.Status == LayerLive || isInherited[layer.ID] {
+				continue
+			}
+			for _, child := range l.layersByParent.Keys(layer.ID) {
+				l.setLayerParent(child, layer.Parent)
+			}
+			l.setLayerParent(layer.ID, 0)
+			l.layers.Delete(layer.ID)
+			l.layersByFile.Delete(id, layer.ID)
+			if layer.Parent != 0 {
+				l.requestCleanup(l.GetLayer(layer.Parent).File)
+			}
+		}
+	}
+}
+
+// includeOldHead makes newest a descendant of the head that the old table t has, if the other units have merged that since.
+func (l *layerRestore) includeOldHead(t layerTable, newest Layer) {
+	old := l.findNewestLayer(newest.File, t)
+	if old.ID == 0 || len(old.Handles) > 1 || l.isLayerAncestor(old.ID, newest.ID) {
+		return
+	}
+	successor := l.findAncestor(newest.ID, func(layer Layer) bool { return layer.Parent < old.ID })
+	shared := l.findAncestor(old.ID, func(layer Layer) bool { return layer.ID == successor.Parent || len(layer.Handles) > 1 })
+	if successor.ID > old.ID && !t.hasRow(successor.ID) && shared.ID == successor.Parent { // Otherwise a rollback lies between them.
+		l.setLayerParent(successor.ID, old.ID)
+	}
+}
+
+// addHead leaves an image plain if it has no layer and inherits nothing.
+func (l *layerRestore) addHead(id base.FileID) error {
+	image, isFound := l.files.Get(id)
+	if l.requestCleanup(id); !isFound {
+		return nil
+	}
+	newest := l.findNewestLayer(id, l.tables...)
+	for _, t := range l.tables {
+		l.includeOldHead(t, newest)
+	}
+	parent := image.Layering.Parent
+	for _, layer := range l.ListLayers(id) { // Without any row, a snapshot or an inherited layer can remain.
+		if !l.isDeleted(layer.ID) {
+			parent = layer.ID
+		}
+	}
+	if parent = cmp.Or(newest.ID, parent); parent == 0 && !l.layersByFile.HasGroup(id) {
+		image.Layering = Layering{}
+		l.births.rows.DeleteGroup(id)
+		l.files.Set(id, image)
+		return nil
+	}
+	// A rollback is repeated, unless a later layer shows that it has finished.
+	target := l.GetLayer(image.Layering.RollbackTarget)
+	isRollingBack := target.Snapshot != 0 && newest.ID <= l.previousHeads[id]
+	if isRollingBack {
+		parent = target.ID
+	}
+	head, err := l.addLayer(id, parent, l.listHeadUnits(image, parent))
+	if err != nil {
+		return fmt.Errorf("image %q: %w", image.Image.Name, err)
+	}
+	l.setLayerStatus(head.ID, LayerLive, 0)
+	if image.Layering.Layer = head.ID; !isRollingBack {
+		image.Layering.PlainFrom, image.Layering.RollbackTarget = head.ID, head.ID
+	}
+	l.files.Set(id, image)
 	return nil
+}
+
+// listHeadUnits returns the units of all that image sees. It clears the extents on units without layers, from which the image has moved.
+func (l *layerRestore) listHeadUnits(image File, parent LayerID) (units []base.UnitID) {
+	for _, id := range l.usage.Keys(image.ID) {
+		if unit, _ := l.units.Get(id); unit.checkSupportsLayers() == nil {
+			units = append(units, id)
+			continue
+		}
+		for _, extent := range slices.Collect(l.committed.scan(image.ID, allBlocks)) {
+			if extent.Unit == id {
+				l.cleared.replace(image.ID, extent)
+				l.freeExtents(image.ID, extent.Range)
+			}
+		}
+	}
+	for _, level := range l.getLayerView(image.Layering.Parent).levels {
+		inherited := l.usage.Keys(level.File)
+		units = append(units, slices.DeleteFunc(inherited, func(id base.UnitID) bool {
+			unit, _ := l.units.Get(id)
+			return unit.checkSupportsLayers() != nil
+		})...)
+	}
+	for layer := l.GetLayer(parent); layer.ID != 0; layer = l.GetLayer(layer.Parent) {
+		units = append(units, layer.ListUnits()...)
+	}
+	return units
 }

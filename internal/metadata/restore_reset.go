@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -75,15 +76,41 @@ func (r *storageReset) markFreeSpaceDirty() {
 // listLosses returns a report with ClearedPaths and MissingPaths.
 func (r *storageReset) listLosses() RestoreReport {
 	report := RestoreReport{MissingPaths: map[base.UnitID][]string{}}
-	r.walkFiles(RootID, "", func(filePath string, file File) {
-		if r.cleared.rows.HasGroup(file.ID) {
+	r.walkFilesAndSnapshots(func(filePath string, file File) {
+		if len(r.listUnmappedUnits(&r.cleared, file)) > 0 {
 			report.ClearedPaths = append(report.ClearedPaths, filePath)
 		}
-		for extent := range r.missing.scan(file.ID, allBlocks) {
-			if paths := report.MissingPaths[extent.Unit]; len(paths) == 0 || paths[len(paths)-1] != filePath {
-				report.MissingPaths[extent.Unit] = append(paths, filePath)
-			}
+		for _, unit := range r.listUnmappedUnits(&r.missing, file) {
+			report.MissingPaths[unit] = append(report.MissingPaths[unit], filePath)
 		}
 	})
 	return report
+}
+
+// listUnmappedUnits returns the units of the extents in unmapped that file has seen, inherited ones included.
+func (r *storageReset) listUnmappedUnits(unmapped *extentMap, file File) (units []base.UnitID) {
+	levels := []Layer{{File: file.ID, ID: math.MaxUint64}}
+	if file.IsLayered() {
+		levels = r.getLayerView(file.Layering.Layer).levels
+	}
+	for _, level := range levels {
+		for extent := range unmapped.scan(level.File, allBlocks) {
+			for _, birth := range r.births.tile(level.File, extent.Range) {
+				if birth <= level.ID && !slices.Contains(units, extent.Unit) {
+					units = append(units, extent.Unit)
+				}
+			}
+		}
+	}
+	return units
+}
+
+// dropUnmappedBirths follows listLosses, which needs them.
+func (r *storageReset) dropUnmappedBirths() {
+	for _, unmapped := range [...]*extentMap{&r.cleared, &r.missing} {
+		for row := range unmapped.rows.All() {
+			r.births.set(row.Group, row.Value.toExtent(row.Key).Range, 0)
+			r.undo.Commit()
+		}
+	}
 }

@@ -23,6 +23,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
 	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
 	mux.HandleFunc("POST "+control.ReadPath, newQueryHandler(u.readBlocks))
+	mux.HandleFunc("POST "+control.LayersPath, newQueryHandler(u.readLayers))
 	mux.HandleFunc("POST "+control.SeekPath, newQueryHandler(u.seekData))
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/layer"
 )
 
 // newQueryHandler serves a call that changes nothing, and so is valid in any role and history.
@@ -65,4 +66,12 @@ func (u *unit) seekData(request control.SeekRequest) (base.DeviceOffset, error) 
 		remaining.Start += base.DeviceOffset(run.Length)
 	}
 	return remaining.Start, nil
+}
+
+// readLayers implements control.Client.ReadLayers.
+func (u *unit) readLayers(request control.LayersRequest) ([]base.LayerRow, error) {
+	if err := u.checkReadable(request.ProcessID, base.DeviceRange{End: base.BlockSize}); err != nil {
+		return nil, err
+	}
+	return layer.ReadTable(u.store, u.getSize())
 }

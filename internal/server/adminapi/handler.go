@@ -67,6 +67,7 @@ func NewHandler(config Config) http.Handler {
 	r := router{config, http.NewServeMux()}
 	addQuery(r, admin.GetStatus, leader.getStatus)
 	addQuery(r, admin.CheckCluster, leader.checkCluster)
+	addQuery(r, admin.CheckClusterDeeply, leader.checkClusterDeeply)
 	addQuery(r, admin.ListEvents, leader.listEvents)
 	addChange(r, admin.ProtectBackup, leader.protectBackup)
 	addChange(r, admin.AcknowledgeDisk, leader.acknowledgeDisk)

@@ -144,5 +144,13 @@ func (l leader) listEvents(context.Context, admin.Empty) ([]admin.Event, error) 
 func (l leader) checkCluster(ctx context.Context, _ admin.Empty) (admin.CheckReport, error) {
 	problems := append([]string{}, l.state.Check()...)
 	problems = append(problems, l.Units.CheckUnits(ctx)...)
+	problems = append(problems, l.CheckLayerTables()...)
 	return admin.CheckReport{IsConsistent: len(problems) == 0, Problems: problems}, nil
+}
+
+func (l leader) checkClusterDeeply(ctx context.Context, request admin.Empty) (admin.CheckReport, error) {
+	report, err := l.checkCluster(ctx, request)
+	report.Problems = append(report.Problems, l.CheckLayerPools()...)
+	report.IsConsistent = len(report.Problems) == 0
+	return report, err
 }

@@ -176,6 +176,9 @@ func (j *layerCleanup) copyNextExtents(ctx context.Context, copies []metadata.Ho
 	}
 	extents = limitExtents(extents)
 	err := j.runDurably(listExtentUnits(extents), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
+		if handles[unit] == base.PlainHandle {
+			return nil
+		}
 		return session.CopyHome(ctx, handles[unit], listUnitRanges(extents, unit))
 	})
 	if errors.Is(err, metadata.ErrNoSpace) {

@@ -28,8 +28,6 @@ import (
 // layerCommandTimeout bounds how long a unit whose disk hangs keeps an image locked or paused.
 const layerCommandTimeout = 20 * time.Second
 
-var errLayerTimeout = fmt.Errorf("a layer command took longer than %v", layerCommandTimeout)
-
 // ErrSnapshotsDisabled refuses a new snapshot or clone without Config.AllowsSnapshots.
 var ErrSnapshotsDisabled = errors.New("snapshots are not enabled in this release; for tests, start the servers with FENCEFS_SNAPSHOTS=1")
 
@@ -70,8 +68,12 @@ type layerOperation func(ctx context.Context, unit base.UnitID, session *initiat
 // runOnUnits runs operation on all units at once. It fails at once for a unit that is not ready. A command may
 // land after a failure, but not after the next login, which precedes every later command of the leader.
 func (c *Coordinator) runOnUnits(units []base.UnitID, operation layerOperation) error {
+	return c.runOnUnitsWithin(layerCommandTimeout, units, operation)
+}
+
+func (c *Coordinator) runOnUnitsWithin(timeout time.Duration, units []base.UnitID, operation layerOperation) error {
 	// The caller's context would close a shared session when an operator interrupts a command.
-	ctx, cancel := context.WithTimeoutCause(c.Context(), layerCommandTimeout, errLayerTimeout)
+	ctx, cancel := context.WithTimeoutCause(c.Context(), timeout, fmt.Errorf("a layer command took longer than %v", timeout))
 	defer cancel()
 	var group errgroup.Group
 	for _, id := range units {

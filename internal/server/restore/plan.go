@@ -36,6 +36,20 @@ type unitReading struct {
 	// failure says why the unit cannot be used, and readFailure why stamp or lastIndex is unknown.
 	failure, readFailure error
 	isOld                bool
+	// layerRows is the layer table, unless layerFailure says why that is unknown.
+	layerRows    []base.LayerRow
+	layerFailure error
+}
+
+// hasSameLayers ignores the counts of the rows, which the hosts' writes change, apart from the first page of a layer that state has only prepared.
+func (r unitReading) hasSameLayers(later unitReading, state *metadata.State) bool {
+	if r.layerFailure != nil || later.layerFailure != nil {
+		return r.layerFailure != nil
+	}
+	return slices.EqualFunc(r.layerRows, later.layerRows, func(a, b base.LayerRow) bool {
+		a.PageCount, a.BlockCount = b.PageCount, b.BlockCount
+		return a == b
+	}) && slices.Equal(state.CompareLayerTable(r.ID, r.layerRows), state.CompareLayerTable(r.ID, later.layerRows))
 }
 
 // readUnits reads the units of the base.
@@ -70,6 +84,7 @@ func (p *archivePlanner) readUnit(ctx context.Context, r *unitReading) {
 		}
 		p.acceptOldDisk(r, checkLog(unit))
 	}
+	r.layerRows, r.layerFailure = r.ReadLayers(ctx)
 	var label archive.Label
 	volume, err := openVolume(ctx, p.access, survey.Disk{Spec: unit.UnitSpec, ReadBlocks: r.ReadBlocks})
 	if err == nil {
@@ -117,9 +132,6 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		return plan, err
 	}
 	p.describeSource(&plan)
-	if err := p.checkLayers(plan); err != nil {
-		return plan, err
-	}
 	input := metadata.ArchiveRestoreInput{History: p.History, Term: p.Term, HighestKey: p.HighestKey, Units: map[base.UnitID]metadata.ArchivedUnit{}, ReleasesAreas: p.isRewind}
 	hasAdvanced := p.hasAdvanced(readings)
 	for _, r := range readings {
@@ -134,11 +146,17 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 			p.addRisk(&plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("blocks of unit %s may hold another image's data: %s", r.Name, uncertainty)})
 		}
 		plan.KeptUnits[r.Unit] = control.RestorePoint{}
-		input.Units[r.ID] = metadata.ArchivedUnit{Replicas: r.Replicas, Mirror: r.Mirror, Zeroing: r.stamp, IsOld: r.isOld, ForeignRanges: foreignRanges}
+		input.Units[r.ID] = metadata.ArchivedUnit{
+			Replicas: r.Replicas, Mirror: r.Mirror, Zeroing: r.stamp, IsOld: r.isOld, ForeignRanges: foreignRanges,
+			LayerRows: r.layerRows, AreLayersUnknown: r.layerFailure != nil,
+		}
 		p.assessUnit(&plan, r)
 	}
 	p.assessUnknownUnits(&plan)
 	plan.RestoreReport, err = plan.State.PrepareArchiveRestore(input)
+	if !hasAdvanced {
+		p.assessLayers(&plan)
+	}
 	return plan, err
 }
 
@@ -164,17 +182,24 @@ func (p *archivePlanner) describeSource(plan *survey.Plan) {
 	}
 }
 
-// checkLayers refuses a base other than the last state if the cluster has had layers. plan has the risks of describeSource.
-func (p *archivePlanner) checkLayers(plan survey.Plan) error {
+// assessLayers names what the differences between the base and the units' layer tables have cost.
+func (p *archivePlanner) assessLayers(plan *survey.Plan) {
+	layers := plan.Layers
+	if len(layers.NewerPaths) > 0 {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("Images %q keep their newest writes. Their later snapshots and clones are deleted.", layers.NewerPaths))
+	}
+	for _, path := range layers.DeletedSnapshotPaths {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("Snapshot %q is deleted, because a unit lacks its layer.", path))
+	}
+	for _, path := range layers.DetachedPaths {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("%q reads zeros where it inherited from a snapshot that the units no longer have.", path))
+	}
+	paths := slices.Concat(layers.NewerPaths, layers.DeletedSnapshotPaths, layers.DetachedPaths)
 	switch {
-	case !p.Base.HasHadLayers() && (p.found.state == nil || !p.found.state.HasHadLayers()):
-		return nil
-	case p.isRewind:
-		return metadata.NewInexactRestoreError("--discard-later-changes goes back to the backup")
-	case len(plan.Risks) > 0:
-		return metadata.NewInexactRestoreError(plan.Risks[len(plan.Risks)-1].Cause)
-	default:
-		return nil
+	case layers.HasNewerLayers && !p.isRewind:
+		plan.Risks = append(plan.Risks, survey.Risk{Kind: survey.RiskOther, Cause: "the units have later changes of snapshots or clones than the metadata", Paths: paths})
+	case len(paths) > 0 && !p.isRewind:
+		plan.Risks = append(plan.Risks, survey.Risk{Kind: survey.RiskOther, Cause: "an old disk precedes some snapshots, which are deleted on every unit", Paths: paths})
 	}
 }
 
@@ -225,6 +250,9 @@ func (p *archivePlanner) assessUnit(plan *survey.Plan, r unitReading) {
 	}
 	if r.readFailure != nil {
 		p.addRisk(plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("unit %s may have a newer archive or have reused blocks: %v", r.Name, r.readFailure)})
+	}
+	if r.layerFailure != nil {
+		p.addRisk(plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("unit %s may have writes in layers that the metadata lacks: %v", r.Name, r.layerFailure)})
 	}
 	plan.Risks = append(plan.Risks, p.ListReassignmentRisks(r.Unit, p.Base.ListUnitPaths(r.ID))...)
 	if r.isOld {

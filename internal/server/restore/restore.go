@@ -158,7 +158,7 @@ func (r *restorer) restoreArchivedState(ctx context.Context, planner *archivePla
 	}
 	latest := planner.readUnits(ctx)
 	isUnchanged := func(a, b unitReading) bool {
-		return a.failure != nil || b.failure == nil && a.stamp == b.stamp && (a.readFailure != nil || b.readFailure == nil)
+		return a.failure != nil || b.failure == nil && a.stamp == b.stamp && (a.readFailure != nil || b.readFailure == nil) && a.hasSameLayers(b, planner.Base)
 	}
 	if planner.hasAdvanced(latest) || !slices.EqualFunc(readings, latest, isUnchanged) {
 		return plan, cmp.Or(ctx.Err(), errArchiveAdvanced)
@@ -167,6 +167,9 @@ func (r *restorer) restoreArchivedState(ctx context.Context, planner *archivePla
 }
 
 func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (survey.Plan, error) {
+	if err := checkNoLayers(ctx, s); err != nil {
+		return survey.Plan{}, err
+	}
 	planner := inference.NewPlanner(s)
 	plan, err := r.checkRisks(planner.MakePlan(ctx))
 	if err != nil {
@@ -181,6 +184,19 @@ func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (su
 		plan.Notes = append(plan.Notes, planner.DescribeLaterData(ctx, plan)...)
 	}
 	return plan, err
+}
+
+// checkNoLayers refuses a backup from before the archive if a unit has layers, although no label has shown the archive.
+func checkNoLayers(ctx context.Context, s *survey.Survey) error {
+	for _, unit := range s.Units {
+		if unit.Failure != nil {
+			continue
+		}
+		if rows, _ := unit.ReadLayers(ctx); len(rows) > 0 { // The inference names a unit that cannot be read.
+			return fmt.Errorf("the backup precedes the archive, and unit %s has snapshots since; give a later backup", unit.Name)
+		}
+	}
+	return nil
 }
 
 func (o Options) checkNames(state *metadata.State, configured []config.LogicalUnit) error {

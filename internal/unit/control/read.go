@@ -47,3 +47,18 @@ func (c Client) SeekData(ctx context.Context, request SeekRequest) (offset base.
 	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SeekPath), request, &offset)
 	return offset, err
 }
+
+// LayersPath is the URL path of Client.ReadLayers.
+const LayersPath = "/v1/layers"
+
+// LayersRequest selects the layer table of one replica's own store. ProcessID is as in ReadRequest.
+type LayersRequest struct {
+	ProcessID uint64 `json:"process_id"`
+}
+
+// ReadLayers returns the layer table that the replica would recover as a primary.
+// It is valid whenever ReadBlocks is, on a replica that supports cluster version 7.
+func (c Client) ReadLayers(ctx context.Context, request LayersRequest) (rows []base.LayerRow, err error) {
+	err = callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(LayersPath), request, &rows)
+	return rows, err
+}

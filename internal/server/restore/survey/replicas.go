@@ -306,6 +306,14 @@ func (u *Unit) SeekData(ctx context.Context, offset base.DeviceOffset) (base.Dev
 	return offset, nil
 }
 
+// ReadLayers returns the layer table of the copy that the restore uses.
+func (u *Unit) ReadLayers(ctx context.Context) ([]base.LayerRow, error) {
+	if replicated, isOwn := u.Device.(*replicatedDevice); isOwn && replicated.newest.status.SupportedVersion >= base.ClusterVersion7 {
+		return replicated.newest.client.ReadLayers(ctx, control.LayersRequest{ProcessID: replicated.newest.status.ProcessID})
+	}
+	return nil, nil
+}
+
 // DescribeReplicaChoice returns a note if the unit is mirrored.
 func (u *Unit) DescribeReplicaChoice() []string {
 	if len(u.Replicas) == 1 {
