@@ -92,6 +92,8 @@ func (r MoveImageRequest) Validate(v *config.Validator) { v.CheckNotAdministrato
 type RelocateImageRequest struct {
 	Name string `json:"name"`
 	Unit string `json:"unit"`
+	// Flatten also copies the extents that a clone inherits. Unit may then be empty.
+	Flatten bool `json:"flatten,omitempty"`
 }
 
 // PinImageRequest pins or unpins an image.
@@ -131,6 +133,8 @@ func (r AddExternalUnitRequest) LogValue() slog.Value { return slog.StringValue(
 type DrainUnitRequest struct {
 	Name   string `json:"name"`
 	Cancel bool   `json:"cancel"`
+	// Flatten gives each clone that depends on the unit its own extents.
+	Flatten bool `json:"flatten,omitempty"`
 }
 
 // AddUnitReplicaRequest adds a mirror to a unit.

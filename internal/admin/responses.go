@@ -74,6 +74,7 @@ type Unit struct {
 	Reason     string      `json:"reason,omitempty"` // Why the unit is not in service.
 	Space
 	HomeFileCount uint64        `json:"home_file_count"`
+	HasLayers     bool          `json:"has_layers,omitempty"`
 	IsDraining    bool          `json:"draining"`
 	Conversion    Conversion    `json:"conversion,omitzero"`
 	IsExternal    bool          `json:"external"`

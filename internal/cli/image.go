@@ -21,7 +21,7 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
-		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
+		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageFlattenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -194,19 +194,39 @@ image is intact on both units, and the same command continues.`,
 	unit := command.Flags().String("to", "", "destination `UNIT` (required)")
 	requireFlag(command, "to")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
-		progress := newProgressBar(s.stderr, "relocating "+s.arguments[0])
-		defer progress.finish()
-		for initialBytes := uint64(0); ; {
-			startTime := time.Now()
-			batch, err := admin.RelocateImage.Call(ctx, s.client, admin.RelocateImageRequest{Name: s.arguments[0], Unit: *unit})
-			if err != nil || batch.RemainingBytes == 0 {
-				return err
-			}
-			initialBytes = max(initialBytes, batch.RemainingBytes)
-			progress.update(int64(initialBytes-batch.RemainingBytes), int64(initialBytes))
-			wait.Sleep(ctx, time.Since(startTime)) // The guest runs half of the time.
-		}
+		return relocateImage(ctx, s, "relocating", admin.RelocateImageRequest{Name: s.arguments[0], Unit: *unit})
 	})
+}
+
+func newImageFlattenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "flatten NAME",
+		Short: "Give a clone its own copy of its template's data",
+		Long: `The clone then no longer depends on its template. The guest keeps running, and pauses
+for the copy of each 32 MiB. After an interrupt the same command continues.
+
+A clone that has snapshots keeps them, and moves to a unit that its template does not use.`,
+		Example: "  fencefs image flatten vm1 --to unit3",
+	}
+	unit := command.Flags().String("to", "", "also move the image to `UNIT`")
+	return newAdminCommand(command, func(ctx context.Context, s *session) error {
+		return relocateImage(ctx, s, "flattening", admin.RelocateImageRequest{Name: s.arguments[0], Unit: *unit, Flatten: true})
+	})
+}
+
+func relocateImage(ctx context.Context, s *session, activity string, request admin.RelocateImageRequest) error {
+	progress := newProgressBar(s.stderr, activity+" "+request.Name)
+	defer progress.finish()
+	for initialBytes := uint64(0); ; {
+		startTime := time.Now()
+		batch, err := admin.RelocateImage.Call(ctx, s.client, request)
+		if err != nil || batch.RemainingBytes == 0 {
+			return err
+		}
+		initialBytes = max(initialBytes, batch.RemainingBytes)
+		progress.update(int64(initialBytes-batch.RemainingBytes), int64(initialBytes))
+		wait.Sleep(ctx, time.Since(startTime)) // The guest runs half of the time.
+	}
 }
 
 func newImagePinCommand() *cobra.Command {

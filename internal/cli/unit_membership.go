@@ -108,6 +108,7 @@ The command waits until the unit is empty; interrupting it does not stop the dra
 	}
 	var request admin.DrainUnitRequest
 	command.Flags().BoolVar(&request.Cancel, "cancel", false, "stop draining and allocate on the unit again")
+	command.Flags().BoolVar(&request.Flatten, "flatten", false, "flatten the clones that depend on the unit, so that each takes the space of its template")
 	skipWait := command.Flags().Bool("no-wait", false, "return once the drain has started")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		request.Name = s.arguments[0]
@@ -128,7 +129,7 @@ func waitUntilDrained(ctx context.Context, s *session, name string) error {
 		}
 		index := slices.IndexFunc(units, func(unit admin.Unit) bool { return unit.Name == name })
 		switch {
-		case index < 0 || units[index].AllocatedBytes == 0 && units[index].HomeFileCount == 0:
+		case index < 0 || units[index].AllocatedBytes == 0 && units[index].HomeFileCount == 0 && !units[index].HasLayers:
 			return nil
 		case !units[index].IsDraining:
 			return fmt.Errorf("the drain of unit %q was cancelled", name)

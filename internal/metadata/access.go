@@ -160,7 +160,11 @@ func (s *State) checkOwnership(a access) (isTake bool, err error) {
 
 // checkAvailable fails while the storage of file may not be granted, written or freed.
 func (s *State) checkAvailable(file File) error {
-	if _, found := s.relocations.Get(file.ID); found {
+	owner := file.ID
+	if file.IsSnapshot() {
+		owner = s.GetLayer(file.Layering.Layer).File
+	}
+	if _, found := s.relocations.Get(owner); found {
 		return ErrRelocating
 	}
 	if file.IsTruncating {

@@ -40,8 +40,6 @@ func (c ConvertUnit) apply(s *State) (Unit, error) {
 		err = fmt.Errorf("%w: unit %q is a third-party target, or mode %d is unknown", ErrInvalid, unit.Name, c.Mode)
 	case unit.Draining:
 		err = fmt.Errorf("%w: unit %q is being drained; remove it, or cancel the drain first", ErrInvalid, unit.Name)
-	case s.checkUnitUnlayered(unit) != nil:
-		err = s.checkUnitUnlayered(unit)
 	case c.Mode == ConversionDrained:
 		err = s.drainForConversion(unit)
 	case len(unit.Replicas) < 2:

@@ -31,7 +31,7 @@ func TestConversionDrainsOnlyToAsManyCopiesAndEndsOnlyItsOwnDrain(t *testing.T) 
 	f.requireConversion(ConversionNone, false)
 
 	mustApply(f, drained)
-	mustApply(f, DrainUnit{1, true})
+	mustApply(f, DrainUnit{Unit: 1, Draining: true})
 	mustApply(f, end)
 	f.requireConversion(ConversionNone, true)
 	requireError(f, drained, ErrInvalid)

@@ -58,6 +58,8 @@ var (
 
 	// ErrLayered refuses an operation on a file or unit that has layers, and a snapshot of one that cannot have them (PERM).
 	ErrLayered = errors.New("not possible with snapshots")
+	// ErrCleanupPending delays the relocation of an image until its deleted snapshots and clones are merged.
+	ErrCleanupPending = errors.New("deleted snapshots or clones are still being merged")
 	// ErrLayersChanged rejects a step that was decided on outdated layers.
 	ErrLayersChanged = errors.New("layers have changed")
 
@@ -79,5 +81,6 @@ var (
 // for the server's background work. A *ConflictError needs a recall instead.
 func IsTemporary(err error) bool {
 	return errors.Is(err, ErrUnitUnavailable) || errors.Is(err, ErrZeroingPending) || errors.Is(err, ErrSpacePending) ||
-		errors.Is(err, ErrRelocating) || errors.Is(err, ErrTruncating) || errors.Is(err, ErrStaleTail) || errors.Is(err, ErrRollingBack)
+		errors.Is(err, ErrRelocating) || errors.Is(err, ErrTruncating) || errors.Is(err, ErrStaleTail) || errors.Is(err, ErrRollingBack) ||
+		errors.Is(err, ErrCleanupPending)
 }

@@ -65,6 +65,8 @@ type File struct {
 	HasHashedSerial bool     `since:"7"`
 	Content         Content  `since:"7"`
 	Layering        Layering `since:"7"`
+	// InheritedFrom is the offset up to which a clone has been flattened. Its holes below that read as zeros.
+	InheritedFrom base.FileOffset `since:"7"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

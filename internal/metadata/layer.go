@@ -313,17 +313,3 @@ func checkUnlayered(file File, operation string) error {
 		return nil
 	}
 }
-
-// checkUnitUnlayered refuses the drain or conversion of a unit on which a layered file depends.
-func (s *State) checkUnitUnlayered(unit Unit) error {
-	if s.layers.Len() == 0 {
-		return nil
-	}
-	for _, id := range s.ListUnitFiles(unit.ID) {
-		file, _ := s.files.Get(id)
-		if err := checkUnlayered(file, fmt.Sprintf("moved off unit %q", unit.Name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}

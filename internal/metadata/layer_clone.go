@@ -66,8 +66,13 @@ func (c PrepareClones) apply(s *State) (prepared []PreparedClone, err error) {
 		return nil, fmt.Errorf("%w: a request makes 1 to %d clones, not %d", ErrInvalid, MaxClonesPerCommand, len(c.Specs))
 	}
 	snapshot, err := s.GetSnapshot(c.Snapshot)
-	if err = cmp.Or(err, s.checkUnitsReady(snapshot.File)); err != nil {
+	if err = cmp.Or(err, s.checkUnitsReady(snapshot.File), s.checkLayersAtRest(snapshot.ImageID)); err != nil {
 		return nil, err
+	}
+	for _, id := range s.ListFileUnits(snapshot.File) {
+		if unit, _ := s.units.Get(id); unit.Draining {
+			return nil, fmt.Errorf("%w: unit %q of snapshot %q is being drained; wait for that", ErrLayered, unit.Name, snapshot.Image.Name)
+		}
 	}
 	if len(s.getLayerView(snapshot.Layering.Layer).levels) > MaxCloneDepth {
 		return nil, fmt.Errorf("%w: %q already inherits from %d levels of images", ErrLimit, snapshot.Image.Name, MaxCloneDepth)

@@ -37,7 +37,7 @@ func (s *State) CheckRollback(command BeginRollback) error {
 	if err := s.CheckNotInUse(image); err != nil && !command.Force {
 		return err
 	}
-	return s.checkAvailable(image)
+	return cmp.Or(s.checkAvailable(image), s.checkLayersAtRest(image.ID))
 }
 
 func (c BeginRollback) apply(s *State) (None, error) {
@@ -95,7 +95,7 @@ func (c FinishRollback) apply(s *State) (isDone bool, err error) {
 	}
 	if isDone = s.freeExtentsBornFrom(c.File, image.Layering.PlainFrom); isDone {
 		image.Layering.RollbackTarget = 0
-		s.storeModified(&image)
+		s.files.Set(image.ID, image) // BeginRollback has counted the change.
 	}
 	return isDone, nil
 }

@@ -124,7 +124,7 @@ func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, fullName string
 		}
 	}
 	fullName, err = s.checkNewSnapshotName(image, spec.Name)
-	return image, fullName, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image))
+	return image, fullName, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image), s.checkLayersAtRest(image.ID))
 }
 
 func (s *State) checkRoomForSnapshot(id base.UnitID) error {

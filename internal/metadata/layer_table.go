@@ -47,7 +47,7 @@ func (s *State) hasExpectedParent(t layerTable, row base.LayerRow, layer Layer) 
 
 // isRowRequired reports whether every state that a leader can leave has the row of layer, which has a handle on the unit of t.
 func (s *State) isRowRequired(t layerTable, layer Layer) bool {
-	if layer.Status == LayerPrepared || layer.Status == LayerRemoving {
+	if layer.Status == LayerPrepared || layer.Status == LayerRemoving || s.isTransferring(layer.File, t.unit) {
 		return false
 	}
 	for id := range s.layersByParent.Scan(layer.ID) {
@@ -90,6 +90,8 @@ func (s *State) CompareLayerTable(unit base.UnitID, rows []base.LayerRow) (misma
 		switch handle, _ := layer.FindHandle(unit); {
 		case handle != row.Handle || layer.File != row.File:
 			cause = fmt.Sprintf("has handle %d, which the metadata has not given it", row.Handle)
+		case s.isTransferring(layer.File, unit):
+			continue
 		case row.State == base.LayerDeleted && layer.Status != LayerRemoving:
 			cause = "is deleted, but the metadata has not begun its removal"
 		case row.PageCount > 0 && layer.Status == LayerPrepared:

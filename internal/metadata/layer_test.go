@@ -169,7 +169,7 @@ func TestLayeredImagesRefuseWhatTheyCannotDo(t *testing.T) {
 		requireError(f, newReadLayout(f.connectStock(byte(file)), file, 0, 1), ErrLayoutUnavailable)
 	}
 	requireError(f, DrainUnit{Unit: unit, Draining: true}, ErrLayered)
-	requireError(f, ConvertUnit{unit, ConversionInPlace}, ErrLayered)
+	requireError(f, ConvertUnit{unit, ConversionDrained}, ErrLayered)
 	requireError(f, RemoveUnit{Unit: unit}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image", Force: true}, ErrLayered)
 	requireError(f, Rename{SourceDirectory: RootID, SourceName: "clone", TargetDirectory: RootID, TargetName: "image"}, ErrLayered)

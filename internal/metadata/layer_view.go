@@ -11,6 +11,8 @@ import (
 type layerView struct {
 	// levels are the layer, and the Layering.Parent of each level's file.
 	levels []Layer
+	// inheritedFrom has the File.InheritedFrom of each level's file.
+	inheritedFrom []base.FileOffset
 	// plainFrom is the Layering.PlainFrom of a head.
 	plainFrom LayerID
 }
@@ -22,6 +24,7 @@ func (s *State) getLayerView(id LayerID) layerView {
 		layer := s.GetLayer(id)
 		owner, _ := s.findFileOrDeleted(layer.File)
 		view.levels, id = append(view.levels, layer), owner.Layering.Parent
+		view.inheritedFrom = append(view.inheritedFrom, owner.InheritedFrom)
 	}
 	return view
 }
@@ -38,6 +41,12 @@ func (s *State) getFileView(file File) layerView {
 func (s *State) findVisibleExtent(view layerView, offset base.FileOffset) base.Extent {
 	bounds := allBlocks
 	for index, level := range view.levels {
+		if index > 0 && offset < view.inheritedFrom[index-1] {
+			bounds.End = min(bounds.End, view.inheritedFrom[index-1])
+			break
+		} else if index > 0 {
+			bounds.Start = max(bounds.Start, view.inheritedFrom[index-1])
+		}
 		extent := s.committed.findExtentOrGap(level.File, offset)
 		if bounds = bounds.Intersect(extent.Range); extent.State == base.NoneData {
 			continue

@@ -145,6 +145,7 @@ var commandTypes = [...]commandType{
 	192: describe[ForgetLayer]().since(base.ClusterVersion7).with(TraitWakesNobody),
 	193: describe[FreeZeroExtents]().since(base.ClusterVersion7),
 	194: describe[FinishLayerCleanup]().since(base.ClusterVersion7),
+	195: describe[FinishLayerTransfer]().since(base.ClusterVersion7),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 

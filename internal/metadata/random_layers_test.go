@@ -35,6 +35,8 @@ func (g *commandGenerator) listLayerCommands(file File) []weightedCommand {
 		weighCommand(g, 30, ForgetLayer{Layer: removable.ID}),
 		weighCommand(g, 5, FreeZeroExtents{File: cleaned, Ranges: zeros[:min(len(zeros), 1)]}),
 		weighCommand(g, 20, FinishLayerCleanup{File: cleaned, Number: g.GetCleanupNumber(cleaned)}),
+		weighCommand(g, 40, BeginRelocation{File: file.ID, MaxBytes: mebibyte, Destination: drawElement(g, 0, drawElement(g, g.units.Keys()...)), CopiesLayers: true, Flattens: g.isDrawn(2)}),
+		weighCommand(g, 30, FinishLayerTransfer{File: drawElement(g, g.ListLayerTransfers()...)}),
 		weighCommand(g, 3, RecordLayerBytes{Unit: drawElement(g, g.units.Keys()...), ByteCount: uint64(g.drawOffset())}),
 	}
 }

@@ -13,14 +13,16 @@ import (
 type DrainUnit struct {
 	Unit     base.UnitID
 	Draining bool
+	// FlattensClones gives each clone that depends on the unit its own extents. Without it, such a clone refuses the drain.
+	FlattensClones bool `since:"7"`
 }
 
 func (c DrainUnit) apply(s *State) (Unit, error) {
 	unit, err := s.updateUnit(c.Unit, func(unit *Unit) error {
-		unit.Draining, unit.Conversion = c.Draining, ConversionNone
+		unit.Draining, unit.Conversion, unit.FlattensClones = c.Draining, ConversionNone, c.Draining && c.FlattensClones
 		s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: fmt.Sprintf("draining set to %t", c.Draining)})
-		if c.Draining {
-			return s.checkUnitUnlayered(*unit)
+		if c.Draining && !c.FlattensClones {
+			return s.checkNoClonesOnUnit(*unit)
 		}
 		return nil
 	})
@@ -80,6 +82,8 @@ type Relocation struct {
 	NextHome base.UnitID `since:"2"`
 	// Number is that of its RelocationID, or 0 at cluster version 1.
 	Number uint64 `since:"2"`
+	// FlattenedEnd, if not 0, is the end of the last source that is inherited. Those stay with their owner.
+	FlattenedEnd base.FileOffset `since:"7"`
 }
 
 // maxMovesPerRelocation bounds the size of a Relocation.
@@ -98,10 +102,18 @@ type BeginRelocation struct {
 	Destination base.UnitID
 	// Excluded are blocks that stay where they are, because they cannot be read.
 	Excluded RangeSet `since:"2"`
+	// CopiesLayers permits a layered image, for which the caller copies ListVersionCopies, and Excluded is ignored.
+	// The layouts of ListLayerReaders conflict.
+	CopiesLayers bool `since:"7"`
+	// Flattens also copies the extents that a clone inherits. Unit and Destination may then both be 0.
+	Flattens bool `since:"7"`
 }
 
 func (c BeginRelocation) apply(s *State) (Relocation, error) {
 	file, err := s.getRegularFile(c.File)
+	if file.IsLayered() && c.CopiesLayers {
+		return s.newLayeredRelocation(c, file).begin()
+	}
 	if err = cmp.Or(err, checkUnlayered(file, "relocated")); err != nil {
 		return Relocation{}, err
 	}
@@ -167,10 +179,13 @@ func (c BeginRelocation) selectHome(s *State, file File) (base.UnitID, error) {
 	return unit.ID, s.checkUnitReady(unit)
 }
 
-// moveHome changes the home unit of a file that has not been deleted, and stores the file.
+// moveHome changes the home unit of a file that has not been deleted, and of its snapshots, and stores them.
 func (s *State) moveHome(file *File, unit base.UnitID) {
 	s.setHomeUnit(file, unit)
 	s.files.Set(file.ID, *file)
+	for _, snapshot := range s.ListSnapshots(file.ID) {
+		s.moveHome(&snapshot.File, unit)
+	}
 }
 
 func (c BeginRelocation) checkUnits(s *State, file File) error {
@@ -245,6 +260,10 @@ func (s *State) endRelocation(relocation Relocation, commit bool) {
 		}
 	}
 	s.relocations.Delete(relocation.File)
+	if file, found := s.files.Get(relocation.File); found && commit && relocation.FlattenedEnd != 0 {
+		file.InheritedFrom = relocation.FlattenedEnd
+		s.files.Set(file.ID, file)
+	}
 	if file, found := s.files.Get(relocation.File); found && commit && relocation.NextHome != 0 {
 		if _, hasStorage := s.usage.Get(file.ID, relocation.NextHome); !hasStorage { // The batch was striped, or has spilled.
 			relocation.NextHome = relocation.Moves[0].Target.Unit

@@ -110,6 +110,7 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 // adoptRows gives the layers of l.fileIDs exactly the handles and the ancestors that the tables have.
 func (l *layerRestore) adoptRows() {
 	for _, id := range l.fileIDs {
+		l.layerTransfers.Delete(id)
 		for _, layer := range l.ListLayers(id) {
 			for _, assigned := range layer.Handles {
 				l.layersByHandle.Delete(assigned.Unit, assigned.Handle)

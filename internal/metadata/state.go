@@ -112,6 +112,7 @@ type State struct {
 	hiddenFiles     table.Map[base.FileID, File]                    // Deleted, but their layers remain.
 	layerCleanups   table.Map[base.FileID, CleanupNumber]
 	layerBytes      table.Map[base.UnitID, uint64] // See RecordLayerBytes.
+	layerTransfers  table.Map[base.FileID, LayerTransfer]
 
 	tallies tallies
 
@@ -175,6 +176,7 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.hiddenFiles),
 		table.OfMap(&s.layerCleanups),
 		table.OfMap(&s.layerBytes),
+		table.OfMap(&s.layerTransfers),
 	})
 }
 

@@ -95,6 +95,7 @@ func (s *State) observeTables() {
 		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
 		s.requiredChange.observeFile(file, sign)
 	})
+	s.layerTransfers.Observe(func(id base.FileID, _ LayerTransfer, _ int64) { s.requiredChange.addFile(id) })
 	s.layers.Observe(func(_ LayerID, layer Layer, _ int64) { s.requiredChange.addFile(layer.File) })
 	s.snapshotsByName.Observe(func(_ base.FileID, _ string, snapshot base.FileID, _ int64) {
 		s.requiredChange.addFileAndRoot(snapshot)

@@ -84,6 +84,8 @@ type Unit struct {
 	TrustedProcessID uint64         `since:"7"`
 	Conversion       ConversionMode `since:"7"`
 	Target           TargetState    `since:"7"`
+	// FlattensClones permits the running drain to flatten the clones that depend on the unit.
+	FlattensClones bool `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

@@ -13,11 +13,11 @@ func TestDrainRelocatesExtentsInBatches(t *testing.T) {
 	write := newWriteLayout(newRequester(client), file, 0, 3)
 	mustApply(f, write)
 	mustApply(f, newCommit(client, file, 0, 3))
-	requireError(f, DrainUnit{1, true}, ErrNoSpace)
+	requireError(f, DrainUnit{Unit: 1, Draining: true}, ErrNoSpace)
 	requireError(f, RemoveUnit{Unit: 1}, ErrInUse)
 	target := f.addUnit(testUnitSize)
 	f.zeroDirtySpace()
-	mustApply(f, DrainUnit{1, true})
+	mustApply(f, DrainUnit{Unit: 1, Draining: true})
 
 	begin := BeginRelocation{File: file, Unit: 1, MaxBytes: 2 * base.BlockSize}
 	requireConflict(f, begin, client)
@@ -92,7 +92,7 @@ func TestRelocationGathersAFileOnItsDestination(t *testing.T) {
 		mustApply(f, EndRelocation{file, true})
 	}
 	requireEqual(f, "units of the file", f.ListFileUnits(f.mustGetFile(file)), []base.UnitID{begin.Destination})
-	mustApply(f, DrainUnit{1, true})
+	mustApply(f, DrainUnit{Unit: 1, Draining: true})
 	requireError(f, BeginRelocation{File: file, Destination: 1}, ErrInvalid)
 }
 

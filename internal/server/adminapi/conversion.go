@@ -27,7 +27,8 @@ func (l leader) convertUnit(_ context.Context, request admin.ConvertUnitRequest)
 	}
 	if !request.SkipsDrain {
 		err = propose(l, metadata.ConvertUnit{Unit: unit.ID, Mode: metadata.ConversionDrained})
-		if !errors.Is(err, metadata.ErrNoSpace) {
+		keepsClones := errors.Is(err, metadata.ErrLayered) && len(unit.Replicas) > 1 // A drain would have to flatten them.
+		if !errors.Is(err, metadata.ErrNoSpace) && !keepsClones {
 			return err
 		}
 	}

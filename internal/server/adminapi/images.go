@@ -245,15 +245,25 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 		return progress, err
 	}
 	unit, err := l.state.LookupUnit(request.Unit)
-	if err != nil {
+	if err != nil && (request.Unit != "" || !request.Flatten) {
 		return progress, admin.NewNotFoundError("unit", request.Unit)
 	}
 	err = l.leaveLostHomes(ctx, false, file.ID)
 	if err != nil {
 		return progress, err
 	}
-	_, err = l.RelocateBatch(ctx, metadata.BeginRelocation{File: file.ID, Destination: unit.ID})
-	l.View(func(state *metadata.State) { progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID) })
+	command := metadata.BeginRelocation{File: file.ID, Destination: unit.ID, Flattens: request.Flatten && file.IsClone()}
+	if !command.Flattens && unit.ID == 0 { // A repeated request succeeds.
+		return progress, nil
+	}
+	_, err = l.RelocateBatch(ctx, command)
+	l.View(func(state *metadata.State) {
+		if file.IsLayered() {
+			progress.RemainingBytes = state.GetRemainingBytes(command)
+		} else {
+			progress.RemainingBytes = state.GetBytesOutsideUnit(file.ID, unit.ID)
+		}
+	})
 	return progress, err
 }
 

@@ -43,6 +43,7 @@ func (l leader) describeUnit(unit metadata.Unit) admin.Unit {
 		Reason:        unit.Reason,
 		Space:         describeSpace(l.state.GetUnitSpace(unit.ID)),
 		HomeFileCount: unit.HomeFileCount,
+		HasLayers:     l.state.HasLayers(unit.ID),
 		IsDraining:    unit.Draining,
 		Conversion:    l.describeConversion(unit),
 		IsExternal:    unit.ThirdParty,
@@ -99,7 +100,7 @@ func (l leader) addExternalUnit(ctx context.Context, request admin.AddExternalUn
 
 func (l leader) drainUnit(_ context.Context, request admin.DrainUnitRequest) error {
 	return changeUnit(l, request.Name, func(id base.UnitID) metadata.Command[metadata.Unit] {
-		return metadata.DrainUnit{Unit: id, Draining: !request.Cancel}
+		return metadata.DrainUnit{Unit: id, Draining: !request.Cancel, FlattensClones: request.Flatten && l.state.GetClusterVersion() >= base.ClusterVersion7}
 	})
 }
 

@@ -62,17 +62,20 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 	d.coordinator.View(func(state *metadata.State) {
 		unit, _ := state.GetUnit(d.unit)
 		file, err := state.GetFile(d.file)
-		hasWork = err == nil && unit.Draining && state.IsUnitReady(unit) && slices.Contains(state.ListFileUnits(file), d.unit)
+		hasWork = err == nil && !file.IsSnapshot() && unit.Draining && state.IsUnitReady(unit) && slices.Contains(state.ListFileUnits(file), d.unit)
 		if d.unreadable != nil {
 			command.Excluded = d.unreadable.blocks
+		}
+		if clone, found := state.FindCloneToFlatten(file, d.unit); found && unit.FlattensClones {
+			command.File, command.Flattens = clone.ID, true
 		}
 	})
 	if !hasWork {
 		return jobs.Progress{IsDone: true}, nil
 	}
 	startTime := time.Now()
-	moveCount, err := d.coordinator.attemptRelocation(ctx, command) // The job's back-off repeats it, and leaves the worker to others.
-	if errors.Is(err, metadata.ErrZeroingPending) {                 // The zeroing job reports its own failures.
+	moveCount, err := d.coordinator.attemptRelocation(ctx, command)                               // The job's back-off repeats it, and leaves the worker to others.
+	if errors.Is(err, metadata.ErrZeroingPending) || errors.Is(err, metadata.ErrCleanupPending) { // Those jobs report their own failures.
 		return jobs.Progress{Pause: retryInterval}, nil
 	}
 	if unreadable, isUnreadable := errors.AsType[*unreadableError](err); isUnreadable && len(command.Excluded) < maxExcludedRanges {

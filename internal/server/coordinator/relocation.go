@@ -46,12 +46,22 @@ func (c *Coordinator) RelocateBatch(ctx context.Context, command metadata.BeginR
 // queue for a destination, the file's writer would depend on that unit too.
 func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.BeginRelocation) (moveCount int, err error) {
 	command.MaxBytes = relocationBatchSize
+	unlock, err := c.lockLayers(ctx, command.File)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	// It waits before the recall, so that the file's writer does not.
 	err = c.relocationSlots.Acquire(ctx, 1)
 	if err != nil {
 		return 0, err
 	}
 	defer c.relocationSlots.Release(1)
+	if file, _ := c.getFile(command.File); file.IsLayered() {
+		return c.relocateLayeredBatch(ctx, command)
+	} else if command.Unit == 0 && command.Destination == 0 { // It has nothing to flatten.
+		return 0, nil
+	}
 	var failure error
 	var relocation metadata.Relocation
 	var id metadata.RelocationID
