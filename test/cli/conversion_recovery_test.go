@@ -3,14 +3,17 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func newLogCluster(t *testing.T, unitCount, replicaCount int) operator {
@@ -92,13 +95,20 @@ func TestDiskFromBeforeAConversionCatchesUp(t *testing.T) {
 
 func TestConversionMovesTheArchiveBeforeItReplacesAStore(t *testing.T) {
 	o, data := newLogCluster(t, 4, 1), generateData(1, mebibyte)
-	converted := o.waitForMembers(3)[0]
-	o.importImage("vm1", converted, data)
+	members := o.waitForMembers(3)
+	converted := members[0]
+	o.importImage("vm1", members[1], data)
+	o.waitForZeroing()
+	// The unit has no other data, so without the wait its store would be replaced before the slow unit has the archive.
+	slow := o.Units[slices.IndexFunc(o.Units, func(node *localcluster.Node) bool { return !slices.Contains(members, node.Name) })]
+	faults := control.FaultClient{MetricsURL: slow.MetricsURL}
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{DiskLatency: 150 * time.Millisecond}))
 	command, node := o.StartCLI("unit", "convert", converted), o.findUnitNode(converted)
 	testcluster.WaitUntil(t, "the store is being replaced", func() bool { return strings.Contains(string(node.ReadLogTail(1<<20)), "converting the store") })
 	unit, err := o.readState().LookupUnit(converted)
 	require.NoError(t, err)
 	require.Equal(t, unit.Archive.HasAreas(), false)
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
 	command.WaitForOutput("uses the ring engine")
 	o.waitForMembers(3, converted)
 	o.restoreFromArchive()
