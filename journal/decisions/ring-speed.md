@@ -202,3 +202,8 @@ Non-temporal stores made no difference to 4 KiB writes. A log of four times the 
   A sweep writes two pages for each region even if the block is overwritten before the tail. Skipping those would need another rule 5c.
 - **tmpfs** copies each surviving block twice, for 2-3 µs a pair. Parity needs data that goes straight home from a short log in the processor's cache, beside a long log of entries only.
 - **Random first writes** are unchanged: each still has its own allocation and extent.
+
+## What a model tester tried against relocation
+
+The promise checker ran one pair of 2 GiB with skewed 4 KiB writes for 200 s. It relocated 292,000 blocks through 35 power losses, 14 rolled-back disks and 28 kills.
+A build with a log of 40 MiB that relocates more readily moved 758,000 more through 119 faults, among them full disks, old disks and flipped bits. No promise failed. Without rule 5f, that build gave 724 violations in 30 s.

@@ -62,3 +62,6 @@ The longest sync of `bench --workload smoke` with one ring pair on tmpfs and 3,0
 |---|---|---|
 | Killed | 1,289; 1,337; 1,378 | 49; 54; 44 |
 | Paused | Not measured | 1,253; 1,393; 1,376 |
+
+A model tester then killed a primary and, within 80 ms each, its secondary, the leader or both, 66 times under the promise checker. Half of the replicas also lost their unflushed writes. No promise failed,
+and requests completed within 1.4 s of the last restart. The pause without a restart was not timed.

@@ -37,4 +37,12 @@ Exiting would have needed a supervisor, which `fencefs up` lacks.
 
 ## Not covered
 
-The virtual-time cluster has only ring stores, so it has no such operation. Kills are tested with real processes, once in each observed step; power losses during the exchange are only reasoned.
+The virtual-time cluster has only ring stores, so it has no such operation. Kills are tested with real processes, once in each observed step.
+
+## What a model tester tried
+
+Under the promise checker, on ext4 and XFS, with pairs and unmirrored units, it cut a replica's power 91 times: while the spare store was built, just after the exchange, and after the old store's removal.
+34 times the exchange was visible and the power loss undid it. It also filled the disk in 6 conversions, which continued after their retry. No promise failed.
+`test/cli/conversion_recovery_test.go` has its restores, old disks and the archive's move. Once each, it converted `in-place` stores on tmpfs under load, and saw an unmirrored unit quarantined on its disk from before the conversion.
+
+It found no bug. A restore while a replica is being rebuilt can need `--lost-replica`: after a reboot of both, nothing shows that the empty disk was meant. A revert of a server during a conversion was not tried.
