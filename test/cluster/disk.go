@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // Disk is all that a node stores. A Disk belongs to at most one process.
@@ -67,6 +69,22 @@ func (n *Node) FillDisk() (restore func()) {
 	n.cluster.hasFilledDisk = true
 	n.disk.store.SetAvailableBytes(0)
 	return n.cluster.logFault(fmt.Sprint("fill the disk of ", n), func() { n.disk.store.SetAvailableBytes(uint64(config.TiB)) })
+}
+
+// KeepDiskFull is FillDisk that also takes the space which the store gives up, from its log and its reserve.
+// Only then do the few writes of a random run fail.
+func (n *Node) KeepDiskFull() (restore func()) {
+	restoreSpace := n.FillDisk()
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		for wait.Sleep(ctx, pollInterval) {
+			n.disk.store.SetAvailableBytes(0)
+		}
+	}()
+	return func() {
+		cancel()
+		restoreSpace()
+	}
 }
 
 func (n *Node) copyDisk(isPowerLoss bool) Disk {

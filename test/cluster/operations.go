@@ -25,6 +25,7 @@ var Operations = slices.Concat([]Operation{
 	{"hang-disk", hangDisk},
 	{"hold-queue", holdQueue},
 	{"fill-disk", fillDisk},
+	{"exhaust-disks", exhaustDisks},
 	{"lose-disk", loseDisk},
 	{"revert-server", revertServer},
 	{"lose-all-servers", loseAllServers},

@@ -198,3 +198,15 @@ func fillDisk(t *Task) {
 		t.HoldFault()
 	}
 }
+
+// exhaustDisks keeps the disks of one or all replicas of a unit full until their stores have no space left to give up.
+func exhaustDisks(t *Task) {
+	replicas := Choose(t.Random, t.Units...)
+	for range 1 + t.Random.IntN(len(replicas)) {
+		if victim := t.ClaimNode(replicas...); victim != nil {
+			defer victim.KeepDiskFull()()
+		}
+	}
+	t.Sleep(10 * time.Second)
+	t.HoldFault()
+}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -24,6 +25,7 @@ var SnapshotOperations = []Operation{
 	{"clone", cloneSnapshot},
 	{"roll-back", rollBackImage},
 	{"delete-snapshot", deleteSnapshot},
+	{"delete-open-snapshot", deleteOpenSnapshot},
 	{"compare-snapshots", compareSnapshots},
 	{"interrupt-snapshots", interruptSnapshotOperation},
 }
@@ -137,6 +139,45 @@ func deleteSnapshot(t *Task) {
 	if snapshot := t.ClaimSnapshot(t.Snapshots...); snapshot != nil {
 		snapshot.Delete()
 	}
+}
+
+// deleteOpenSnapshot forces the deletion while a host reads, which may be cut off from the servers. Each read
+// must fail or have the snapshot's content, although its blocks are merged and freed and its handle is reused.
+func deleteOpenSnapshot(t *Task) {
+	snapshot, host := t.ClaimSnapshot(t.Snapshots...), Choose(t.Random, t.Hosts...)
+	if snapshot == nil {
+		return
+	}
+	connected, lifetime, _ := host.WaitForClient(context.Background())
+	file, err := connected.Open(lifetime, snapshot.Name, client.OpenOptions{ReadOnly: true})
+	if err != nil {
+		return // Snapshot.Verify requires that it opens.
+	}
+	defer file.Close(lifetime) //nolint:errcheck // The snapshot is deleted.
+	ctx, cancel := context.WithCancel(lifetime)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		for index := uint32(0); wait.Sleep(ctx, 50*time.Millisecond); index++ {
+			span := snapshot.Image.getRegion(index % regionCount)
+			expected := snapshot.Image.getPart(snapshot.content, span)
+			actual := make([]byte, len(expected))
+			if _, err := file.ReadAt(actual, int64(span.Offset)); err == nil && lifetime.Err() == nil && findDifference(actual, expected) >= 0 {
+				t.Fail("snapshot %v has changed during its deletion, in the region at offset %d", snapshot, span.Offset)
+			}
+		}
+	})
+	t.Sleep(DrawDuration(t.Random, 400*time.Millisecond))
+	if t.Random.IntN(2) == 0 {
+		heal := t.Partition([]*Node{host.Node}, t.Servers)
+		group.Go(func() {
+			defer heal()
+			t.HoldFault()
+		})
+	}
+	snapshot.Delete()
+	t.HoldFault()
 }
 
 // compareSnapshots lists the changes between two snapshots, in either order, of one image or of relatives.

@@ -65,7 +65,7 @@ func (m *modelFile) save(operation client.Operation, offset, length int, value b
 	m.close(file)
 }
 
-func (m *modelFile) verify() {
+func (m *modelFile) readAll() []byte {
 	file := m.open(m.Hosts[1], client.OpenOptions{ReadOnly: true})
 	defer m.close(file)
 	if file.Size() != int64(len(m.expected)) {
@@ -74,6 +74,11 @@ func (m *modelFile) verify() {
 	actual := slices.Repeat([]byte{0xee}, len(m.expected))
 	_, err := file.ReadAt(actual, 0)
 	m.RequireSuccess(err)
+	return actual
+}
+
+func (m *modelFile) verify() {
+	actual := m.readAll()
 	if offset := findDifference(actual, m.expected); offset >= 0 {
 		m.Fail("%s has %d at offset %d, expected %d", m.name, actual[offset], offset, m.expected[offset])
 	}
@@ -247,24 +252,44 @@ func TestRollbackAcrossAGrowthKeepsTheSizeAndReadsZeros(t *testing.T) {
 	}
 }
 
-// The redirection before the disk fills leaves records that the next flush, of any image, must write to the journal.
-func TestFullDiskFailsNoFlushOrFenceOfAPlainImage(t *testing.T) {
+// The redirections that fill the disk leave records which the next flush, of any image, must write to the journal.
+func TestFullDiskSparesPlainImagesAndDeletionEndsIt(t *testing.T) {
+	const size, writeSize = 96 << 20, 256 << 10
 	runOnOnePair(t, func(c *Cluster) {
-		plain, layered := c.createModelFile("plain", 1<<20), c.createModelFile("layered", 4<<20)
+		plain, layered := c.createModelFile("plain", 1<<20), c.createModelFile("layered", size)
 		snapshot := layered.createSnapshot("a")
 		plainFile, layeredFile := plain.open(c.Hosts[0], client.OpenOptions{}), layered.open(c.Hosts[2], client.OpenOptions{})
-		for index := range 600 { // The records take new journal blocks.
-			layered.execute(layeredFile, client.OperationWrite, index*base.BlockSize, base.BlockSize, 2)
+		offset, data := 0, slices.Repeat([]byte{2}, writeSize)
+		writeUntil := func(end int) error {
+			for ; offset < end; offset += writeSize {
+				if _, err := layeredFile.WriteAt(data, int64(offset)); err != nil {
+					return err
+				}
+				copy(layered.expected[offset:], data)
+			}
+			return nil
 		}
-		for _, replica := range c.Units[0] {
-			defer replica.FillDisk()()
+		c.RequireSuccess(writeUntil(size / 8))
+		stops := []func(){c.Units[0][0].KeepDiskFull(), c.Units[0][1].KeepDiskFull()}
+		time.Sleep(10 * time.Second)
+		for index, stop := range stops {
+			stop()
+			defer c.Units[0][index].FillDisk()() // The space that the deletion frees must stay free.
 		}
+		if err := writeUntil(size); !errors.Is(err, client.ErrNoSpace) {
+			c.Fail("the overwrites of a snapshot on a full disk returned %v, expected ErrNoSpace", err)
+		}
+		c.LogEvent("the disk is full at offset %d", offset)
 		plain.execute(plainFile, client.OperationWrite, 0, 1<<20, 3)
 		c.RequireSuccess(plainFile.Sync(context.Background()))
 		callOnce(c, admin.FenceHost, admin.NameRequest{Name: c.Hosts[0].Name})
 		plain.close(plainFile)
+		snapshot.verify()
+
+		snapshot.delete()
+		WaitUntil(context.Background(), func() bool { return writeUntil(size) == nil })
 		layered.close(layeredFile)
-		deleteInOrder(plain, snapshot, layered)
+		deleteInOrder(plain, layered)
 	})
 }
 
