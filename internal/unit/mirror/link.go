@@ -186,8 +186,8 @@ func (l *link) delaysLogins() bool {
 }
 
 func (l *link) closeIfUnanswered() {
-	if delay, _ := l.measureDelay(); delay > replyTimeout {
-		l.Socket.CloseWithCause(fmt.Errorf("the secondary has not answered for %v", replyTimeout))
+	if delay, _ := l.measureDelay(); delay > l.volume.options.ReplyTimeout {
+		l.Socket.CloseWithCause(fmt.Errorf("the secondary has not answered for %v", l.volume.options.ReplyTimeout))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -236,13 +237,14 @@ func (p *ringPair) startStalledCatchUp() (resume func()) {
 func TestStalledSecondaryDelaysNoWriteUntilItIsInSync(t *testing.T) {
 	p := startRingPair(t, true)
 	p.primary.saveRange(newBlockRange(0, 1), 1)
+	p.primary.volume.options.ReplyTimeout = math.MaxInt64 // A write that waits for the secondary never returns.
 	resume := p.startStalledCatchUp()
 	firstLink, written := p.primary.volume.link.Load(), newBlockRange(0, 4096)
 	for value := range byte(8) { // Far more than the backlog and the sockets hold.
 		p.primary.saveRange(written, 2+value)
 	}
 	if p.primary.volume.link.Load() != firstLink {
-		t.Fatal("the writes waited until the stream timed out")
+		t.Fatal("the stream ended during the writes")
 	}
 	resume()
 	p.primary.waitUntilSynchronized()

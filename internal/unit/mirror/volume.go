@@ -69,6 +69,8 @@ type Options struct {
 	AllowsCleartext bool
 	// ResyncBytesPerSecond limits the data that a resynchronization compares or copies.
 	ResyncBytesPerSecond uint64
+	// ReplyTimeout defaults to replyTimeout.
+	ReplyTimeout time.Duration
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
 	AcknowledgedCounter *control.WitnessCounter
 	// OpenCounter is the flush counter with which Store was opened, and Divergence that in the unit's state then, or nil.
@@ -141,6 +143,7 @@ func NewVolume(options Options) *Volume {
 	if options.Dial == nil {
 		options.Dial = pathmtu.Dial
 	}
+	options.ReplyTimeout = cmp.Or(options.ReplyTimeout, replyTimeout)
 	recordPermission, permitRecords := context.WithCancel(context.Background())
 	return &Volume{
 		recordPermission: recordPermission, permitRecords: permitRecords,

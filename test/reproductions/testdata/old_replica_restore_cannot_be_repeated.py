@@ -54,7 +54,7 @@ def reproduce_fault(is_control):
         destroy_servers(cluster)
         cluster.stop_node("unit0")
         revert_snapshot(cluster, "unit0", includes_memory=False)
-        cluster.start_node("unit0")
+        cluster.start_listening_unit("unit0")
         time.sleep(2)
         assert restore_backup(cluster, backup_path, *flags) and cluster.wait_for_health()
         time.sleep(3)

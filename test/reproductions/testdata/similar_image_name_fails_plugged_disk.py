@@ -20,6 +20,16 @@ def plug_disk(guest, socket_path):
     guest.execute_command("device_add", {"driver": "vhost-user-blk-pci", "id": "data", "chardev": "data"})
 
 
+def remove_chardev(guest) -> bool:
+    """Return False while the unplugged device still holds its chardev."""
+    try:
+        guest.execute_command("chardev-remove", {"id": "data"})
+    except RuntimeError as error:
+        assert "is busy" in str(error), error
+        return False
+    return True
+
+
 def write_disk(guest):
     assert wait_until(lambda: "vdb" in guest.run_script("ls /dev"), 30)
     return guest.run_script(WRITE_SCRIPT)
@@ -34,8 +44,7 @@ def is_reproduced():
         assert write_disk(source) == "saved"
         source.execute_command("device_del", {"id": "data"})
         assert wait_until(lambda: "vdb" not in source.run_script("ls /dev"), 30)
-        time.sleep(1)
-        source.execute_command("chardev-remove", {"id": "data"})
+        assert wait_until(lambda: remove_chardev(source), 30)
         guest = Machine(cluster, format_vhost_disk(cluster.attach_image("host1", FIRST_IMAGE)), is_incoming=True)
         source.start_migration(guest, 8 << 30)
         assert source.finish_migration(guest) == "completed"

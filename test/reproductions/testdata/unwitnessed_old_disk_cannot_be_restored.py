@@ -29,7 +29,7 @@ def reproduce_fault(is_control):
             destroy_node(cluster, name)
         cluster.stop_node("unit0")
         revert_snapshot(cluster, "unit0", includes_memory=False)
-        cluster.start_node("unit0")
+        cluster.start_listening_unit("unit0")
         time.sleep(2)
         if not any(restore_backup(cluster, backup_path, *attempt) for attempt in ((), flags, (*flags, "--accept-data-loss"))):
             return True
