@@ -92,8 +92,8 @@ func (s *State) CompareLayerTable(unit base.UnitID, rows []base.LayerRow) (misma
 			cause = fmt.Sprintf("has handle %d, which the metadata has not given it", row.Handle)
 		case s.isTransferring(layer.File, unit):
 			continue
-		case row.State == base.LayerDeleted && layer.Status != LayerRemoving:
-			cause = "is deleted, but the metadata has not begun its removal"
+		case row.State == base.LayerDeleted && layer.Status < LayerHidden: // A restore hides a layer whose removal has begun.
+			cause = "is deleted, but the metadata uses it"
 		case row.PageCount > 0 && layer.Status == LayerPrepared:
 			cause = "has been written, but the metadata has only prepared it"
 		case !s.hasExpectedParent(t, row, layer):

@@ -21,13 +21,11 @@ type layerRestore struct {
 	// fileIDs have a mismatch, in ascending order. previousHeads are their heads in the state.
 	fileIDs       []base.FileID
 	previousHeads map[base.FileID]LayerID
-	// lostLayers lack a usable row on some unit. isOverwritten is set if that unit is not older than
-	// the state, so that the home of their extents may have later data.
-	lostLayers map[LayerID]layerLoss
+	// lostLayers lack a usable row on some unit. Their values list those of these units that are
+	// not older than the state, on which the home of their extents may have later data.
+	lostLayers map[LayerID][]base.UnitID
 	report     LayerReport
 }
-
-type layerLoss struct{ isOverwritten bool }
 
 // LayerReport lists the paths that a restore affects because the units' layer tables differ from the state.
 type LayerReport struct {
@@ -37,13 +35,15 @@ type LayerReport struct {
 	DeletedSnapshotPaths []string
 	// DetachedPaths have holes where they inherited from a snapshot that a unit no longer has.
 	DetachedPaths []string
+	// RevertedPaths were relocated, flattened or deleted later, so the units have dropped the layers with their overwrites.
+	RevertedPaths []string
 	// HasNewerLayers also covers the files that the state does not have.
 	HasNewerLayers bool
 }
 
 // restoreLayers follows unmapStorage, and precedes the abandonment of the prepared layers.
 func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, error) {
-	l := &layerRestore{storageReset: r, lostLayers: map[LayerID]layerLoss{}, previousHeads: map[base.FileID]LayerID{}}
+	l := &layerRestore{storageReset: r, lostLayers: map[LayerID][]base.UnitID{}, previousHeads: map[base.FileID]LayerID{}}
 	for _, id := range r.units.Keys() {
 		if unit, isPresent := input.Units[id]; isPresent {
 			l.compareTable(id, unit)
@@ -63,6 +63,10 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 	l.adoptRows()
 	l.detachClones()
 	for _, id := range l.fileIDs {
+		if image, isFound := l.files.Get(id); isFound && l.hasLostOverwrites(image) {
+			l.report.RevertedPaths = append(l.report.RevertedPaths, image.Image.Name)
+			l.report.NewerPaths = slices.DeleteFunc(l.report.NewerPaths, func(path string) bool { return path == image.Image.Name })
+		}
 		l.hideLayers(id)
 	}
 	l.dropLayersWithoutRows()
@@ -70,19 +74,9 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 		if err := l.addHead(id); err != nil {
 			return l.report, err
 		}
-		l.resumeRemovals(id)
 		r.undo.Commit()
 	}
 	return l.report, nil
-}
-
-// resumeRemovals continues the removal of the layers that a unit has deleted.
-func (l *layerRestore) resumeRemovals(id base.FileID) {
-	for _, layer := range l.ListLayers(id) {
-		if child, hasAtMostOne := l.findOnlyChild(layer.ID); l.isDeleted(layer.ID) && hasAtMostOne && (child.ID == 0 || child.File == id) {
-			l.setLayerStatus(layer.ID, LayerRemoving, 0)
-		}
-	}
 }
 
 func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
@@ -93,18 +87,30 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 	t := newLayerTable(id, rows)
 	l.tables = append(l.tables, t)
 	for _, mismatch := range l.CompareLayerTable(id, rows) {
-		image, isFound := l.files.Get(mismatch.File)
-		l.fileIDs, l.previousHeads[mismatch.File] = append(l.fileIDs, mismatch.File), image.Layering.Layer
+		l.addFile(mismatch.File)
+		if parent := l.GetLayer(t.getParent(t.byLayer[mismatch.Layer])); parent.Status == LayerRemoving { // It gets a further child.
+			l.addFile(parent.File)
+		}
 		if row := t.byLayer[mismatch.Layer]; row.State == base.LayerAbsent || row.State == base.LayerDeleted {
-			l.lostLayers[mismatch.Layer] = layerLoss{l.lostLayers[mismatch.Layer].isOverwritten || !unit.IsOld}
+			newerUnits := l.lostLayers[mismatch.Layer]
+			if !unit.IsOld {
+				newerUnits = append(newerUnits, id)
+			}
+			l.lostLayers[mismatch.Layer] = newerUnits
 		}
 		if unit.IsOld {
 			continue
 		}
-		if l.report.HasNewerLayers = true; isFound {
+		l.report.HasNewerLayers = true
+		if image, isFound := l.files.Get(mismatch.File); isFound {
 			l.report.NewerPaths = append(l.report.NewerPaths, image.Image.Name)
 		}
 	}
+}
+
+func (l *layerRestore) addFile(id base.FileID) {
+	image, _ := l.files.Get(id)
+	l.fileIDs, l.previousHeads[id] = append(l.fileIDs, id), image.Layering.Layer
 }
 
 // adoptRows gives the layers of l.fileIDs exactly the handles and the ancestors that the tables have.
@@ -184,12 +190,28 @@ func (l *layerRestore) isDeleted(id LayerID) bool {
 	return slices.ContainsFunc(l.tables, func(t layerTable) bool { return t.byLayer[id].State == base.LayerDeleted })
 }
 
+// hasLostOverwrites reports whether a unit that is not old may have dropped layers of image without copying them home.
+// It copies them only for the last layer of an image that is no clone, which then goes from all units.
+func (l *layerRestore) hasLostOverwrites(image File) bool {
+	if !image.IsClone() && !slices.ContainsFunc(l.ListLayers(image.ID), func(layer Layer) bool { return len(layer.Handles) > 0 }) {
+		return false
+	}
+	newest := l.findNewestLayer(image.ID, l.tables...)
+	return slices.ContainsFunc(l.tables, func(t layerTable) bool {
+		hasLostHead := slices.Contains(l.lostLayers[image.Layering.Layer], t.unit) && l.findNewestLayer(image.ID, t).ID == 0
+		return hasLostHead || slices.ContainsFunc(l.ListLayers(image.ID), func(layer Layer) bool {
+			row := t.byLayer[layer.ID] // Another unit has deleted it, as the source of a relocation does.
+			return layer.ID > newest.ID && row.State == base.LayerLive && row.PageCount > 0
+		})
+	})
+}
+
 // detachClones ends the inheritance of each clone that would otherwise read the later data of its template.
 func (l *layerRestore) detachClones() {
 	isDetached := map[base.FileID]bool{}
 	for _, file := range slices.Concat(l.files.Values(), l.deletedFiles.Values(), l.hiddenFiles.Values()) {
 		parent, newest := file.Layering.Parent, l.findNewestLayer(file.ID, l.tables...).ID
-		isDetached[file.ID] = parent != 0 && (l.lostLayers[parent].isOverwritten || newest != 0 && !l.isLayerAncestor(parent, newest))
+		isDetached[file.ID] = parent != 0 && (len(l.lostLayers[parent]) > 0 || newest != 0 && !l.isLayerAncestor(parent, newest))
 	}
 	l.walkFilesAndSnapshots(func(filePath string, file File) {
 		if slices.ContainsFunc(l.getLayerView(file.Layering.Layer).levels, func(level Layer) bool { return isDetached[level.File] }) {
@@ -198,16 +220,16 @@ func (l *layerRestore) detachClones() {
 	})
 	for id, isTrue := range isDetached {
 		if isTrue {
-			l.changeLayering(id, func(layering *Layering) { layering.Parent = 0 })
+			l.changeFileOrDeleted(id, func(file *File) { file.Layering.Parent, file.InheritedFrom = 0, 0 })
 		}
 	}
 }
 
-// changeLayering changes a file that may be deleted or hidden.
-func (s *State) changeLayering(id base.FileID, change func(*Layering)) {
+// changeFileOrDeleted changes a file that may be deleted or hidden.
+func (s *State) changeFileOrDeleted(id base.FileID, change func(*File)) {
 	for _, files := range [...]*table.Map[base.FileID, File]{&s.files, &s.deletedFiles, &s.hiddenFiles} {
 		if file, isFound := files.Get(id); isFound {
-			change(&file.Layering)
+			change(&file)
 			files.Set(id, file)
 		}
 	}
@@ -226,7 +248,7 @@ func (l *layerRestore) hideLayers(id base.FileID) {
 			l.report.DeletedSnapshotPaths = append(l.report.DeletedSnapshotPaths, snapshot.Image.Name)
 		}
 		if layer.Status == LayerLive {
-			l.changeLayering(cmp.Or(layer.Snapshot, id), func(layering *Layering) { layering.Layer = 0 })
+			l.changeFileOrDeleted(cmp.Or(layer.Snapshot, id), func(file *File) { file.Layering.Layer = 0 })
 		}
 		l.setLayerStatus(layer.ID, LayerHidden, 0)
 	}

@@ -115,12 +115,6 @@ func (o *snapshotOperator) runRandomOperations(count int) {
 
 func (o *snapshotOperator) requireAllContents() {
 	o.t.Helper()
-	o.waitForState("the rollbacks have ended", func(state *metadata.State) bool { // The end of one fails an export.
-		return !slices.ContainsFunc(state.ListLayerCleanups(), func(id base.FileID) bool {
-			image, _ := state.GetFile(id)
-			return image.Layering.RollbackTarget != 0
-		})
-	})
 	var actual []string
 	for _, image := range testcluster.CallAdmin(o.Cluster, admin.ListImages, admin.Empty{}) {
 		actual = append(actual, image.Name)
@@ -183,6 +177,11 @@ func TestRestoreKeepsEveryImageSnapshotAndClone(t *testing.T) {
 	o.addClone("template@base", "clone")
 	o.addSnapshot("clone@a")
 	o.addClone("clone@a", "nested")
+	o.addClone("vm1@c", "flattened")
+	o.RunCLI("image", "flatten", "flattened")
+	o.addImage("moved", "unit0")
+	o.addSnapshot("moved@a")
+	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
 	o.deleteSnapshots("vm1@b", "template@base")
 	o.RunCLI("image", "delete", "template")
 	delete(o.contents, "template")
@@ -296,6 +295,28 @@ func TestDeletedCloneReturnsWithoutTheLaterDataOfItsTemplate(t *testing.T) {
 	o.waitForCleanups()
 	requireText(t, o.restoreFromArchive(o.getBackupPath(), "--discard-later-changes"), `Snapshot "template@base" is deleted`, `"clone" reads zeros`)
 	clear(o.contents["clone"])
+	o.requireUsableLayers()
+}
+
+// The later extents are not in the backup, as after the relocation of a plain image.
+func TestBackupNamesTheImagesThatWereFlattenedOrRelocatedLater(t *testing.T) {
+	o := newSnapshotOperator(t, 7, testcluster.Options{UnitCount: 2})
+	for _, name := range []string{"template", "moved"} {
+		o.addImage(name, "unit0")
+		o.addSnapshot(name + "@a")
+	}
+	o.addClone("template@a", "clone")
+	o.takeBackup()
+	o.RunCLI("image", "flatten", "clone")
+	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
+	o.waitForState("the layers have left", func(state *metadata.State) bool { return len(state.ListLayerTransfers()) == 0 })
+	o.waitForCleanups()
+	o.waitForZeroing()
+	output := o.restoreFromArchive(o.getBackupPath(), "--discard-later-changes")
+	requireText(t, output, `"clone" may lack its overwrites`, `"moved" may lack its overwrites`, `"moved" has blocks that now read as zeros`)
+	copy(o.contents["clone"], o.contents["template@a"])
+	clear(o.contents["moved"])
+	delete(o.contents, "moved@a")
 	o.requireUsableLayers()
 }
 

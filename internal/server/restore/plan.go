@@ -194,7 +194,10 @@ func (p *archivePlanner) assessLayers(plan *survey.Plan) {
 	for _, path := range layers.DetachedPaths {
 		plan.Notes = append(plan.Notes, fmt.Sprintf("%q reads zeros where it inherited from a snapshot that the units no longer have.", path))
 	}
-	paths := slices.Concat(layers.NewerPaths, layers.DeletedSnapshotPaths, layers.DetachedPaths)
+	for _, path := range layers.RevertedPaths {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("%q may lack its overwrites of the blocks of a snapshot, because it was relocated, flattened or deleted later.", path))
+	}
+	paths := slices.Concat(layers.NewerPaths, layers.RevertedPaths, layers.DeletedSnapshotPaths, layers.DetachedPaths)
 	switch {
 	case layers.HasNewerLayers && !p.isRewind:
 		plan.Risks = append(plan.Risks, survey.Risk{Kind: survey.RiskOther, Cause: "the units have later changes of snapshots or clones than the metadata", Paths: paths})
