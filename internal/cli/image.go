@@ -21,7 +21,7 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
-		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageFlattenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
+		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageUsageCommand(), newImageFlattenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)

@@ -107,10 +107,14 @@ func fetchSnapshots(ctx context.Context, s *session) ([]admin.Snapshot, error) {
 
 func newSnapshotListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list IMAGE", Aliases: []string{"ls"}, Short: "List the snapshots of an image, oldest first"}
-	return newQueryCommand(command, fetchSnapshots, func(t *table, snapshots []admin.Snapshot) {
-		t.addRow("SNAPSHOT", "SIZE", "CREATED", "CLONES")
+	return newQueryCommand(command, fetchMeasuredSnapshots, func(t *table, snapshots []measuredSnapshot) {
+		t.addRow("SNAPSHOT", "SIZE", "USED", "CREATED", "CLONES")
 		for _, snapshot := range snapshots {
-			t.addRow(snapshot.Name, formatBytes(snapshot.SizeBytes), snapshot.CreateTime.Format(time.RFC3339), snapshot.CloneCount)
+			usedText := "unknown"
+			if snapshot.UsedBytes != nil {
+				usedText = formatBytes(*snapshot.UsedBytes)
+			}
+			t.addRow(snapshot.Name, formatBytes(snapshot.SizeBytes), usedText, snapshot.CreateTime.Format(time.RFC3339), snapshot.CloneCount)
 		}
 	})
 }

@@ -18,6 +18,7 @@ func addSnapshotEndpoints(r router) {
 	addQuery(r, admin.ListSnapshots, leader.listSnapshots)
 	addQuery(r, admin.PlanSnapshots, leader.planSnapshots)
 	addQuery(r, admin.ListClones, leader.listClones)
+	addQuery(r, admin.MeasureImage, leader.measureImage)
 	addChange(r, admin.CreateSnapshots, leader.createSnapshots)
 	addChange(r, admin.DeleteSnapshot, leader.deleteSnapshot)
 	addChange(r, admin.RenameSnapshot, leader.renameSnapshot)
@@ -83,6 +84,21 @@ func (l leader) listSnapshots(_ context.Context, request admin.NameRequest) ([]a
 			CloneCount: len(l.state.ListClones(snapshot.ID)),
 		}
 	}), nil
+}
+
+func (l leader) measureImage(_ context.Context, request admin.NameRequest) ([]admin.ImageUsage, error) {
+	image, err := l.lookupImage(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	poolBytes, err := l.MeasureLayers(l.state.GetLayer(image.Layering.Layer).ListUnits())
+	return convertSlice(l.state.ListFileUsages(image, poolBytes), func(usage metadata.FileUsage) admin.ImageUsage {
+		name := request.Name
+		if usage.File.IsSnapshot() {
+			name = admin.JoinSnapshotName(name, usage.File.Layering.SnapshotName)
+		}
+		return admin.ImageUsage{Name: name, SizeBytes: usage.File.Size, UsedBytes: usage.ExtentBytes + usage.PoolBytes, OverwrittenBytes: usage.PoolBytes}
+	}), err
 }
 
 // planSnapshots puts the images of a guest in one group. It omits a group whose images all have the snapshot.

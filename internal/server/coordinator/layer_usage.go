@@ -46,11 +46,11 @@ func (c *Coordinator) recordPoolSizes() error {
 	})
 }
 
-// MeasureLayers asks the units for the bytes of data that each layer has in their pools. After an error, it lacks some units.
-func (c *Coordinator) MeasureLayers(context.Context) (map[metadata.LayerID]uint64, error) {
+// MeasureLayers asks units for the bytes of data that each layer has in their pools. After an error, it lacks some of them.
+func (c *Coordinator) MeasureLayers(units []base.UnitID) (map[metadata.LayerID]uint64, error) {
 	var mutex sync.Mutex
 	byteCounts := map[metadata.LayerID]uint64{}
-	err := c.runOnUnits(c.listUnitsWithLayers(), func(ctx context.Context, _ base.UnitID, session *initiator.Session) error {
+	err := c.runOnUnits(units, func(ctx context.Context, _ base.UnitID, session *initiator.Session) error {
 		_, rows, err := session.GetLayers(ctx)
 		mutex.Lock()
 		defer mutex.Unlock()

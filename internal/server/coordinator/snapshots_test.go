@@ -218,7 +218,7 @@ func TestDeletingTheLastSnapshotMakesTheImagePlainAndFreesItsDiscards(t *testing
 	f.requireAllContents()
 	require.Equal(t, f.Clone().GetAllocatedBytes(image), layeredImageSize)
 	file, _ := f.getFile(image)
-	byteCounts, err := f.MeasureLayers(t.Context())
+	byteCounts, err := f.MeasureLayers(f.listUnitsWithLayers())
 	f.check(errors.Join(err, f.recordPoolSizes()))
 	require.Equal(t, byteCounts[file.Layering.Layer], base.BlockSize)
 	require.Equal(t, f.Clone().GetPoolSpace().Layers >= base.BlockSize, true)
