@@ -106,8 +106,10 @@ func (c *Coordinator) runDurably(units []base.UnitID, operation layerOperation) 
 				return err
 			}
 		}
-		var list extentio.CommandList
-		return getOnlySession(session).Execute(ctx, list.AddFlush(unit))
+		return c.Units.WithLoggedFlushes(func(ctx context.Context, sessions extentio.Sessions) error {
+			var list extentio.CommandList
+			return sessions.Execute(ctx, list.AddFlush(unit))
+		})(ctx, getOnlySession(session))
 	})
 }
 

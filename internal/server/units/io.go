@@ -33,7 +33,7 @@ func (m *Manager) RunRead(operation Operation) error {
 // land after RunWrite has returned (safety rule 6), unless the term has ended.
 func (m *Manager) RunWrite(operation Operation) error {
 	for {
-		lost, err := m.attemptOperation(m.withConfirmation(m.leader.Context(), operation))
+		lost, err := m.attemptOperation(m.withConfirmation(m.leader.Context(), m.WithLoggedFlushes(operation)))
 		if len(lost) == 0 {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/reusewriter"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -37,9 +38,18 @@ func (m *Manager) CheckFreesAccepted(ctx context.Context, id base.FileID, fileRa
 	return nil
 }
 
-// RecordMoves precedes the commit of a relocation, whose copies are durable and have the given checksums. With the archive, it
-// stamps each third-party target instead, since no host is a witness of those copies (safety rule 13).
+// RecordMoves precedes the commit of a relocation, whose copies are durable and have the given checksums. No host is a witness of
+// those copies (safety rule 13), so it logs the targets' flush counters, and with the archive stamps each third-party target.
 func (m *Manager) RecordMoves(ctx context.Context, id metadata.RelocationID, relocation metadata.Relocation, checksums []uint32) error {
+	err := m.RunRead(m.WithLoggedFlushes(func(ctx context.Context, sessions extentio.Sessions) (err error) {
+		for index := 0; err == nil && index < len(relocation.Moves); index++ {
+			_, err = sessions(ctx, relocation.Moves[index].Target.Unit)
+		}
+		return err
+	}))
+	if err != nil {
+		return err
+	}
 	if m.leader.GetArchive().Phase != metadata.ArchiveActive {
 		return m.ReuseLogs.RecordMoves(ctx, id, relocation, checksums)
 	}

@@ -1,9 +1,14 @@
 package units
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -57,6 +62,34 @@ func (l *link) compareWitnesses(status control.Status, identity control.Identity
 	l.skippedCounters = status.SkippedCounters
 	if status.IsServing && status.FlushCounter < identity.MinimumFlushCounter {
 		l.suspectCounter = identity.MinimumFlushCounter
+	}
+}
+
+// WithLoggedFlushes makes operation log its flush counter of each unit without a mirror in sync before it succeeds.
+// No host has a receipt of those flushes, and the leader may die before recordFlushCounters (safety rule 13).
+func (m *Manager) WithLoggedFlushes(operation Operation) Operation {
+	return func(ctx context.Context, sessions extentio.Sessions) error {
+		usedSessions := map[base.UnitID]*initiator.Session{}
+		err := operation(ctx, func(ctx context.Context, id base.UnitID) (session *initiator.Session, err error) {
+			if session, err = sessions(ctx, id); err == nil {
+				usedSessions[id] = session
+			}
+			return session, err
+		})
+		if err != nil {
+			return err
+		}
+		var command metadata.RecordFlushCounters
+		for _, id := range slices.Sorted(maps.Keys(usedSessions)) {
+			unit, _, _ := m.getUnit(id)
+			if counter := usedSessions[id].FlushReceipt().Counter; !unit.ThirdParty && !unit.Mirror.IsRedundant() && counter > unit.FlushCounter {
+				command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: id, Counter: counter})
+			}
+		}
+		if len(command.Counters) > 0 {
+			_, err = metastore.Propose(m.leader, command)
+		}
+		return err
 	}
 }
 
