@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/history"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -31,7 +34,8 @@ type Guest struct {
 	cancel   context.CancelFunc
 	// mayLoseImage is set once another attachment may have taken the image. Until then every error fails the run.
 	mayLoseImage bool
-	restoreCount int // That of the cluster when the guest was opened.
+	restoreCount int       // That of the cluster when the guest was opened.
+	incomingTime time.Time // When a destination was opened. It is zero for other guests, and after the first sync.
 	isSuperseded bool
 	isIdle       bool // Suspends the random requests.
 	failure      error
@@ -60,6 +64,9 @@ func (image *Image) OpenGuest(host *Host, options client.OpenOptions) (*Guest, e
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	if !options.ReadOnly && !image.isShared {
 		options.Owner = g.owner
+	}
+	if options.Incoming {
+		g.incomingTime = time.Now()
 	}
 	host.guests = append(host.guests, g)
 	c.LogEvent("open %v", g)
@@ -196,7 +203,7 @@ func (g *Guest) recordSync() {
 	for _, write := range g.unsynced {
 		g.Recorder.SaveWrite(write)
 	}
-	g.unsynced = nil
+	g.unsynced, g.incomingTime = nil, time.Time{}
 }
 
 // resumeAttachment opens the image again if the host's process has restarted.
@@ -246,10 +253,18 @@ func (g *Guest) handleResult(err error) bool {
 
 func (g *Guest) precedesRestore() bool { return g.restoreCount != g.Image.cluster.restoreCount }
 
+// isRevokedDestination reports whether g has not written yet, and the servers have revoked it for its host's silence.
+func (g *Guest) isRevokedDestination() bool {
+	return !g.incomingTime.IsZero() && slices.ContainsFunc(CallUntilSuccess(g.Image.cluster, admin.ListEvents, admin.Empty{}), func(event admin.Event) bool {
+		return event.Subject == g.Image.Name && event.Cause == string(metadata.CauseSilentDestination) &&
+			event.Time.Sub(g.incomingTime) >= config.NewServer().LeaseTime.Duration // No run has a lower idle_fence_timeout.
+	})
+}
+
 // checkFailure requires that only lost ownership or a restore has failed the guest.
 func (g *Guest) checkFailure() {
 	isLoss := errors.Is(g.failure, client.ErrOwnershipLost) || errors.Is(g.failure, client.ErrDataLost)
-	if g.failure != nil && (!isLoss || !g.mayLoseImage && !g.precedesRestore()) {
+	if g.failure != nil && (!isLoss || !g.mayLoseImage && !g.precedesRestore() && !g.isRevokedDestination()) {
 		g.Image.cluster.Fail("unexpected error: %v: %v", g, g.failure)
 	}
 }
