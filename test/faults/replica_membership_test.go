@@ -14,10 +14,9 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-func startPair(t *testing.T) (cluster *testcluster.Cluster, primary, secondary *localcluster.Node) {
+func startPair(t *testing.T, environment ...string) (cluster *testcluster.Cluster, primary, secondary *localcluster.Node) {
 	t.Parallel()
-	// A write to the archive would keep a primary whose disk hangs from reaching the states that these tests need.
-	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, Environment: []string{testcluster.WithoutArchive}})
+	cluster = testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, Environment: environment})
 	return cluster, cluster.Units[0], cluster.Units[1]
 }
 
@@ -68,7 +67,8 @@ func TestSecondaryOfARemovedUnitIsRefusedByItsSuccessor(t *testing.T) {
 
 // The primary serves, but its reconciliation waits first for its own disk and then for the lost secondary.
 func TestPrimaryThatWasNeverReconciledGetsTheNextEpoch(t *testing.T) {
-	cluster, primary, secondary := startPair(t)
+	// A write to the archive would keep a primary whose disk hangs from reaching that state.
+	cluster, primary, secondary := startPair(t, testcluster.WithoutArchive)
 	waitForLogRecord(t, primary, "assuming a role", func() { cluster.RunCLI("unit", "remove-replica", secondary.Name) })
 	cluster.RequireHealthy()
 
