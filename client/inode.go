@@ -223,6 +223,8 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		return n.afterDrain((*inode).addWriter), false
 	case request.Operation == operationTruncate:
 		return n.afterDrain((*inode).truncate), false
+	case request.Operation == operationReturnLayouts:
+		return n.afterDrain((*inode).returnLayoutsOnRequest), false
 	case request.Operation == OperationSync:
 		return n.startSyncRequest(request)
 	case request.Operation == operationOpen && request.remaining.End != n.size && !request.isSizeCurrent:

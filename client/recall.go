@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
@@ -45,6 +46,20 @@ func (n *inode) returnRecalledLayout(*Request) error {
 	n.recalls = n.recalls[1:]
 	n.mutex.Unlock()
 	n.client.releaseInode(n)
+	return nil
+}
+
+// ReturnLayouts saves the completed writes of the file and returns its layouts. The File stays open. Call it before
+// an exit without Close, or a rebooted unit without a mirror waits for flush receipts that a reboot of this host erases.
+func (f *File) ReturnLayouts(ctx context.Context) error {
+	return f.waitFor(ctx, f.newInternalRequest(operationReturnLayouts, 0, 0))
+}
+
+func (n *inode) returnLayoutsOnRequest(request *Request) error {
+	if err := n.returnAllLayouts(); err != nil {
+		return err
+	}
+	request.finish(nil)
 	return nil
 }
 

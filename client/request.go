@@ -43,12 +43,14 @@ const (
 	operationListRegions
 	operationTruncate
 	operationClose
+	operationReturnLayouts
 )
 
 var operationNames = map[Operation]string{
 	OperationRead: "read", OperationWrite: "write", OperationSync: "sync",
 	OperationDiscard: "discard", OperationWriteZeroes: "write zeroes", OperationAllocate: "allocate",
 	operationOpen: "open", operationListRegions: "list regions", operationTruncate: "truncate", operationClose: "close",
+	operationReturnLayouts: "return layouts",
 }
 
 func (o Operation) String() string { return cmp.Or(operationNames[o], "invalid operation") }

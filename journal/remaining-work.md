@@ -13,15 +13,16 @@ Pass `-count=1` to `go test` after a change of these variables.
 It is on ([decision](decisions/wait-for-writers.md)).
 
 1. A host keeps its record of the saved writes on a third-party unit only in memory, so the restart of an agent during the outage of the target needs the operator. A replay through the server drops that record, and the host then counts as verified.
-2. Only its author has tried to break it directly. `test/simulation` has its own unit manager, which does not wait.
-3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return.
+2. `test/simulation` has its own unit manager, which does not wait.
+3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return. So does each write through the server to a unit without a mirror in sync, whose counter `FinishWrite` could carry. Neither is measured.
+4. A restore asks no host, so it accepts a rebooted sole replica on an old disk. It could refuse that replica without a new flag, as `explainRisk` does for a silent peer, or collect the hosts' receipts before it switches the history.
 
 ## The archive
 
 It is on ([decision](decisions/metadata-archive.md)).
 
 1. `reusewriter` and `restore/inference` serve only upgrades and old backups. Their part of the state machine, `metadata/restore_storage.go`, stays in `metadata`, whose private tables it changes.
-2. Tests of the reuse log remove the protection `start-archive` in a `mutation` build. Those include the hung-disk tests of `test/faults/replica_membership_test.go`.
+2. Tests of the reuse log remove the protection `start-archive` in a `mutation` build. Those include the hung-disk test of `test/faults/replica_membership_test.go`.
 3. Never run with it: metadata of gigabytes. No test covers a LAYOUTGET that a rejecting archive refuses to a Linux client.
 
 ## The ring

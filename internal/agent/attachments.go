@@ -204,7 +204,7 @@ func (t *attachmentTable) isOwnerLive(ctx context.Context, imageID uint64, owner
 	})
 }
 
-// suspend prepares for the agent's exit: it syncs every attachment and detaches none.
+// suspend prepares for the agent's exit: it syncs every attachment, returns its layouts, and detaches none.
 func (t *attachmentTable) suspend() {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
@@ -226,6 +226,13 @@ func (t *attachmentTable) suspend() {
 	if err != nil {
 		t.logger.Warn("cannot record the final sync", "error", err)
 	}
+	var returns sync.WaitGroup
+	for _, a := range attachments {
+		if file := a.file.Load(); file != nil && !file.IsReadOnly() {
+			returns.Go(func() { _ = file.ReturnLayouts(ctx) }) // After a failure, the next agent of this boot presents the receipts.
+		}
+	}
+	returns.Wait()
 }
 
 // syncBeforeExit returns nil if no later flush of a can succeed without its completed writes.

@@ -82,6 +82,9 @@ func runLocalCluster(command *cobra.Command, options localcluster.Options) (err 
 			command.PrintErrln("fencefs:", err)
 		}
 	}
+	options.OnTrustedDisk = func(unit string) {
+		command.PrintErrf("warning: this machine has rebooted while an image on %s was open for writing; continuing from that unit's disk\n", unit)
+	}
 	cluster, err := localcluster.Open(options)
 	if err != nil {
 		return err

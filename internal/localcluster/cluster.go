@@ -127,7 +127,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := c.waitForHealthyStatus(ctx, nodes)
+	status, err := c.waitForHealthyStatus(ctx, nodes, c.endWriterWaits)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,15 +20,15 @@ const (
 
 // WaitUntilHealthy waits until the leader reports every server and unit replica up and caught up.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	_, err := c.waitForHealthyStatus(ctx, c.Nodes())
+	_, err := c.waitForHealthyStatus(ctx, c.Nodes(), func(context.Context) error { return nil })
 	return err
 }
 
-// waitForHealthyStatus fails at once if one of nodes exits.
-func (c *Cluster) waitForHealthyStatus(ctx context.Context, nodes []*Node) (status admin.Status, err error) {
+// waitForHealthyStatus fails at once if one of nodes exits. It calls repair after each unhealthy status.
+func (c *Cluster) waitForHealthyStatus(ctx context.Context, nodes []*Node, repair func(context.Context) error) (status admin.Status, err error) {
 	err = waitUntil(ctx, nodes, func(ctx context.Context) (err error) {
 		if status, err = admin.GetStatus.Call(ctx, c.Admin, admin.Empty{}); err == nil && !status.IsHealthy {
-			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Warnings, "; "))
+			return errors.Join(fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Warnings, "; ")), repair(ctx))
 		}
 		return err
 	})

@@ -52,6 +52,8 @@ type Options struct {
 	// OnUnexpectedExit is called when a node exits without Node.Kill or
 	// Node.Stop. The node counts as running until it returns.
 	OnUnexpectedExit func(node *Node, err error)
+	// OnTrustedDisk, if it is set, lets Start end a unit's wait for agents that a reboot has left without flush receipts.
+	OnTrustedDisk func(unit string)
 }
 
 // resolveDefaults completes and validates o.

@@ -35,3 +35,14 @@ They issue no receipts, so a copy from after the last stamp was served if its wr
 
 Two versions of that record passed an old disk, because an empty record counts as verified: a return dropped the writes before it saved them, and the empty record of a first take hid a later one.
 With the archive, a relocation no longer wrote a record that dated its third-party target, which made `TestThirdPartyUnitWaitsForItsCurrentDisk` fail under load. It now advances the stamp before its commit.
+
+## What a model tester found
+
+It read the code behind each witness, scripted the breaks below, and ran about 370 new seeds of `test/cluster`, of which none failed.
+
+| Break | Cause | Fix |
+|---|---|---|
+| An old disk hid a saved write through the server, a zeroing, or a relocation's copy, if the leader died within a second | No host has a receipt of the leader's flushes, and the leader logged counters once a second | It logs its counter before such a write succeeds, unless a mirror is in sync (`TestOldDiskCannotHideAWriteOfTheLeader`). A snapshot's flush takes the same path |
+| An agent's orderly stop beside a guest, and then a reboot of host and unit, needed the operator | The agent synced, but kept its layouts, and the reboot erased its receipts | It returns them after the final sync. Retiring its key would log the counters too, but the client would take a new one at once |
+| `fencefs up` never came back after that, or after a power loss | It started the agents only once the units served, and those waited for the agents | It starts an awaited agent first. If that has no runtime directory, no witness can exist on the one machine, so it trusts the disk |
+| A restore from a sole unit's old disk lost a saved write with no flag and no note, while its writer ran | The restore ends the wait, and asks no host | None. It was in the fault model, but a surviving host has the evidence, so it is a known issue |

@@ -68,6 +68,41 @@ func TestUpBringsTheSameClusterBack(t *testing.T) {
 	}
 }
 
+func TestUpNeedsNoOperatorAfterItEndedBesideAWriter(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		signal        syscall.Signal
+		rebootedNodes []string
+		isTrusted     bool
+	}{
+		"orderly stop and reboot": {syscall.SIGTERM, []string{"server0", "unit0", "host0"}, false},
+		"power loss":              {syscall.SIGKILL, []string{"server0", "unit0", "host0"}, true},
+		"agent is a witness":      {syscall.SIGKILL, []string{"unit0"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := t.TempDir()
+			cli := testcluster.NewCLI(t, testcluster.BuildBinary(t), "FENCEFS_CONFIG="+filepath.Join(directory, "admin.toml"))
+			process, manifest := startUp(t, cli, directory, "--dir", directory, "--servers", "1", "--units", "1", "--hosts", "1")
+			cli.RunCLI("image", "create", "vm1", "--size", "1MiB")
+			data := generateData(1, mebibyte)
+			saveThroughOpenExport(t, manifest.Nodes[2].NBDSocket, "vm1", data)
+			_ = process.Stop(testCase.signal)
+			testcluster.WaitUntil(t, "every node has exited", func() bool { return !isAnyNodeRunning(manifest) })
+			for _, node := range manifest.Nodes {
+				if slices.Contains(testCase.rebootedNodes, node.Name) {
+					require.NoError(t, os.RemoveAll(node.RuntimeDirectory))
+				}
+			}
+
+			process, _ = startUp(t, cli, directory, "--dir", directory)
+			requireImageContents(t, cli, "vm1", data)
+			if isTrusted := strings.Contains(process.ReadOutput(), "has rebooted while"); isTrusted != testCase.isTrusted {
+				t.Errorf("'fencefs up' has trusted the disk: %v, expected %v", isTrusted, testCase.isTrusted)
+			}
+		})
+	}
+}
+
 func TestUpBringsBackAClusterWithRemovedNodes(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

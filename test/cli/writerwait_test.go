@@ -19,6 +19,16 @@ func startWriter(t *testing.T, replicaCount int) (operator, *testcluster.Guest) 
 	return o, guest
 }
 
+// saveThroughOpenExport saves data at offset 0 of image name, and leaves its connection open.
+func saveThroughOpenExport(t *testing.T, socket, name string, data []byte) *nbd.Client {
+	export, err := nbd.Dial(newTimeoutContext(t), nbd.ClientConfig{Network: "unix", Address: socket, ExportName: name})
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	export.Submit(nbd.Call{Command: nbd.CommandWrite, Length: int64(len(data)), IsFUA: true, Data: data, OnComplete: func(err error) { result <- err }})
+	require.NoError(t, <-result)
+	return export
+}
+
 func TestRebootedSoleReplicaWaitsForASilentWriter(t *testing.T) {
 	o, guest := startWriter(t, 1)
 	require.NoError(t, o.Agents[0].Pause())
@@ -37,12 +47,9 @@ func TestRebootedSoleReplicaNeedsTrustIfAWriterHasLostItsReceipts(t *testing.T) 
 	o, guest := startWriter(t, 1)
 	guest.Stop()
 	for _, name := range []string{"vm2", "vm3"} { // The trust does not outlast a reboot.
-		data, result := generateData(1, mebibyte), make(chan error, 1)
+		data := generateData(1, mebibyte)
 		o.CreateImage(name, config.MiB)
-		export, err := nbd.Dial(newTimeoutContext(t), nbd.ClientConfig{Network: "unix", Address: o.Agents[0].NBDSocket, ExportName: name})
-		require.NoError(t, err)
-		export.Submit(nbd.Call{Command: nbd.CommandWrite, Length: mebibyte, IsFUA: true, Data: data, OnComplete: func(err error) { result <- err }})
-		require.NoError(t, <-result)
+		export := saveThroughOpenExport(t, o.Agents[0].NBDSocket, name, data)
 		o.Units[0].Kill()
 		o.Agents[0].Kill()
 		require.NoError(t, errors.Join(o.Agents[0].ClearRuntimeDirectory(), o.Agents[0].Start()))
