@@ -29,22 +29,22 @@ It is on ([decision](decisions/metadata-archive.md)).
 
 | Condition for the default | State |
 |---|---|
-| No slower than `log` through a pair | On disks, met in most short runs, but not on one VM whose disk slowed. Three alternating runs of full length are missing. On tmpfs, not met: 2-3 µs more per write, and twice the p99 of `curlew-peak`. [ring-speed](decisions/ring-speed.md) has the figures and the misses. Only the tests of package `ring` reach relocation, which needs a full log of 256 MiB |
+| No slower than `log` through a pair | On disks, met in most short runs, but not on one VM whose disk slowed. Three alternating runs of full length are missing. On tmpfs, not met: 2-3 µs more per write, and twice the p99 of `curlew-peak`. [ring-speed](decisions/ring-speed.md) has the figures and the misses. In CI only the tests of package `ring` reach relocation, which needs a full log of 256 MiB |
 | CI with the ring as the default | Every suite has passed with it once, the race detector, `test/migration` and `test/interop` included |
 | 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other met an error of the checker, which is fixed |
-| The promise checker on ext4 and XFS | 11 runs of 75 s with 523 faults of units were clean |
+| The promise checker on ext4 and XFS | Clean with record replication and relocation: 8 runs of 60-200 s with 358 faults |
 | Space and write amplification | 1.19 and 1.23, before the third checkpoint was added |
 | Restart time, extent counts, sequential reads | [Measured](../docs/performance.md#sizing-the-ring) on a busy machine. Repeat them on a quiet one. Random first writes fragment the home files |
 | CPU, also for 512-byte writes; tmpfs | Not measured |
 
-No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test has a log above about 200 MiB. Only its author has tested `unit convert`, with kills but no power loss or full disk. It does not yet know layers.
+No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test in CI has a log above about 200 MiB. `unit convert` does not yet know layers.
 The ring and the `log` engine each have their own non-temporal copy and block helpers.
 
 ## Record replication
 
 It is on for every ring pair ([decision](decisions/record-replication.md)).
 
-1. Not run since it became the default: all of CI with the ring, and the promise checker. No simulated pair uses `fencefs-mirror/2` any more.
+1. Not run since it became the default: all of CI with the ring. No simulated pair uses `fencefs-mirror/2` any more.
 2. It is not shown that guests keep 70% of their rate during a rebuild: copies yield to them only through `resync_rate`. Syncs of up to 9 s on a saturated disk are unexplained. Both need a quiet machine.
 3. Its CPU per write equals that of `fencefs-mirror/2` within the noise. One goroutine receives, decrypts and applies.
 4. A primary that is killed together with the leader has not been timed.
