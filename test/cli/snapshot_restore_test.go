@@ -201,19 +201,28 @@ func TestRestoreFinishesOrAbandonsEachSnapshotOperation(t *testing.T) {
 	o.waitForMembers(2)
 	o.addImage("vm1", "unit0")
 	faults := control.FaultClient{MetricsURL: o.Units[0].MetricsURL}
-	interruptOperation := func(status metadata.LayerStatus, arguments ...string) {
-		o.waitForCleanups()
-		unit, err := o.readState().LookupUnit("unit0")
-		require.NoError(t, errors.Join(err, faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true})))
-		command := o.StartCLI(arguments...)
-		o.waitForState("the operation has begun", func(state *metadata.State) bool {
+	hasLayer := func(status metadata.LayerStatus) func(*metadata.State) bool {
+		return func(state *metadata.State) bool {
+			unit, _ := state.LookupUnit("unit0")
 			for handle := range base.LayerHandle(32) {
 				if id, isFound := state.FindLayerByHandle(unit.ID, handle); isFound && state.GetLayer(id).Status == status {
 					return true
 				}
 			}
 			return false
-		})
+		}
+	}
+	hasAllocatedTargets := func(name string, ownBytes uint64) func(*metadata.State) bool {
+		return func(state *metadata.State) bool {
+			image, _ := state.Lookup(metadata.RootID, name)
+			return state.GetAllocatedBytes(image.ID) > ownBytes
+		}
+	}
+	interruptOperation := func(hasBegun func(*metadata.State) bool, arguments ...string) {
+		o.waitForCleanups()
+		require.NoError(t, faults.SetFaults(t.Context(), control.Faults{IsQueueHeld: true}))
+		command := o.StartCLI(arguments...)
+		o.waitForState("the operation has begun", hasBegun)
 		o.RunCLI("image", "create", "archived", "--size", "4KiB") // Its reply follows the archiving of every earlier command.
 		o.eraseNodes(o.Servers...)
 		_ = command.Stop(os.Kill) // It would repeat its request after the restore.
@@ -223,15 +232,18 @@ func TestRestoreFinishesOrAbandonsEachSnapshotOperation(t *testing.T) {
 		o.requireAllContents()
 		o.overwriteExtents("vm1")
 	}
-	interruptOperation(metadata.LayerPrepared, "snapshot", "create", "vm1@abandoned")
+	interruptOperation(hasLayer(metadata.LayerPrepared), "snapshot", "create", "vm1@abandoned")
 	o.addSnapshot("vm1@a")
 	o.addSnapshot("vm1@b")
-	interruptOperation(metadata.LayerPrepared, "snapshot", "create", "vm1@abandoned")
-	interruptOperation(metadata.LayerPrepared, "image", "clone", "vm1@a", "abandoned")
+	interruptOperation(hasLayer(metadata.LayerPrepared), "snapshot", "create", "vm1@abandoned")
+	interruptOperation(hasLayer(metadata.LayerPrepared), "image", "clone", "vm1@a", "abandoned")
 	copy(o.contents["vm1"], o.contents["vm1@a"])
-	interruptOperation(metadata.LayerHidden, "snapshot", "rollback", "vm1@a")
+	interruptOperation(hasLayer(metadata.LayerHidden), "snapshot", "rollback", "vm1@a")
 	delete(o.contents, "vm1@b")
-	interruptOperation(metadata.LayerRemoving, "snapshot", "delete", "vm1@b")
+	interruptOperation(hasLayer(metadata.LayerRemoving), "snapshot", "delete", "vm1@b")
+	interruptOperation(hasAllocatedTargets("vm1", layeredImageSize), "image", "relocate", "vm1", "--to", "unit1")
+	o.addClone("vm1@a", "clone")
+	interruptOperation(hasAllocatedTargets("clone", 0), "image", "flatten", "clone")
 	o.requireUsableLayers()
 }
 
@@ -372,4 +384,49 @@ func TestOldDiskKeepsTheWritesInItsLayers(t *testing.T) {
 	delete(o.contents, "striped@d")
 	delete(o.contents, "vm1@c")
 	o.requireUsableLayers()
+}
+
+// The layer area begins with a superblock at the unit's size, and has its directories after 24 MiB of journal and table.
+const (
+	superblockOffset base.DeviceOffset = 256 * mebibyte
+	directoryOffset                    = superblockOffset + base.BlockSize + 24*mebibyte
+)
+
+func (o *snapshotOperator) corruptLayerArea(blocks base.DeviceRange) {
+	require.NoError(o.t, control.FaultClient{MetricsURL: o.Units[0].MetricsURL}.Corrupt(o.t.Context(), blocks))
+}
+
+func (o *snapshotOperator) requireProblem(expected string, arguments ...string) {
+	o.t.Helper()
+	output, err := o.TryCLI(arguments...)
+	requireText(o.t, fmt.Sprint(output, err), expected, "the check failed")
+}
+
+func TestUnreadableLayerTableNeedsAFlagAndLeavesPlainImages(t *testing.T) {
+	o := newSnapshotOperator(t, 8, testcluster.Options{UnitCount: 1})
+	o.addImage("plain", "unit0")
+	o.addImage("vm1", "unit0")
+	o.addSnapshot("vm1@a")
+	o.eraseNodes(o.Servers...)
+	o.corruptLayerArea(base.NewRange(superblockOffset, base.BlockSize))
+	requireFailure(t, o.CLI, "unit unit0 may have writes in layers that the metadata lacks", o.newArchiveRestoreCommand()...)
+	o.RunCLI(o.newArchiveRestoreCommand("--accept-data-loss")...)
+	o.StartAll()
+	requireImageContents(t, o.CLI, "plain", o.contents["plain"])
+	require.Equal(t, listSnapshotNames(t, o.CLI, "vm1"), "a")
+	o.requireProblem("unit unit0: its layers cannot be read", "check")
+}
+
+func TestOnlyTheDeepCheckFindsACorruptDirectory(t *testing.T) {
+	o := newSnapshotOperator(t, 9, testcluster.Options{UnitCount: 1})
+	o.addImage("vm1", "unit0")
+	o.addSnapshot("vm1@a")
+	state := o.readState()
+	image, _ := state.Lookup(metadata.RootID, "vm1")
+	_, home := base.SplitAddress(state.MapExtents(image, base.FileRange{End: base.BlockSize}, 0)[0].Storage)
+	o.corruptLayerArea(base.NewRange(directoryOffset+home/base.LayerRegionSize*base.BlockSize, base.BlockSize))
+	o.rebootNodes(o.Units[0]) // It drops the cached directories.
+	o.RequireHealthy()
+	o.RunCLI("check")
+	o.requireProblem("unit unit0: region ", "check", "--deep")
 }
