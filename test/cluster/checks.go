@@ -144,8 +144,8 @@ func checkLandings(c *Cluster) error {
 }
 
 func checkMetadata(c *Cluster) error {
-	if report := CallUntilSuccess(c, admin.CheckCluster, admin.Empty{}); !report.IsConsistent {
-		return fmt.Errorf("'fencefs check' reports %q", report.Problems)
+	if report := CallUntilSuccess(c, admin.CheckClusterDeeply, admin.Empty{}); !report.IsConsistent {
+		return fmt.Errorf("'fencefs check --deep' reports %q", report.Problems)
 	}
 	return nil
 }

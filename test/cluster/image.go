@@ -48,6 +48,7 @@ type Image struct {
 	writerHandles []history.Handle
 	pendingGroup  *pendingGroup
 	isHeadClaimed bool
+	isClone       bool
 }
 
 func (image *Image) describeAttachment(epoch history.Epoch) history.Attachment {

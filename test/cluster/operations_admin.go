@@ -35,12 +35,18 @@ func fenceHost(t *Task) {
 }
 
 func relocateImage(t *Task) {
-	if len(t.Images) == 0 {
-		return
+	if len(t.Images) > 0 {
+		t.relocate(Choose(t.Random, t.Images...), false)
 	}
-	image := Choose(t.Random, t.Images...)
-	request := admin.RelocateImageRequest{Name: image.Name, Unit: Choose(t.Random, t.Units...)[0].UnitName}
-	t.LogEvent("relocate %v to %s", image, request.Unit)
+}
+
+// relocate moves one batch. Either outcome is allowed.
+func (t *Task) relocate(image *Image, flatten bool) {
+	request := admin.RelocateImageRequest{Name: image.Name, Unit: Choose(t.Random, t.Units...)[0].UnitName, Flatten: flatten}
+	if flatten && t.Random.IntN(2) == 0 {
+		request.Unit = ""
+	}
+	t.LogEvent("relocate %v to %q, flatten %v", image, request.Unit, flatten)
 	startTime := time.Now()
 	_, err := CallAdmin(t.Cluster, admin.RelocateImage, request)
 	for _, id := range image.lineage {
@@ -55,7 +61,8 @@ func drainUnit(t *Task) {
 		return
 	}
 	t.isDraining = true
-	t.LogEvent("drain %s", request.Name)
+	request.Flatten = t.snapshotCount > 0 && t.Random.IntN(4) > 0
+	t.LogEvent("drain %s, flatten %v", request.Name, request.Flatten)
 	WaitUntil(context.Background(), func() bool {
 		_, err := CallAdmin(t.Cluster, admin.DrainUnit, request)
 		return err == nil || strings.Contains(err.Error(), metadata.ErrLayered.Error())

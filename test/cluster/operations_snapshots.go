@@ -23,6 +23,7 @@ var SnapshotOperations = []Operation{
 	{"snapshot", snapshotImage},
 	{"snapshot-group", snapshotGroup},
 	{"clone", cloneSnapshot},
+	{"flatten", flattenClone},
 	{"roll-back", rollBackImage},
 	{"delete-snapshot", deleteSnapshot},
 	{"delete-open-snapshot", deleteOpenSnapshot},
@@ -53,7 +54,7 @@ func interruptSnapshotOperation(t *Task) {
 		}
 		t.HoldFault()
 	})
-	Choose(t.Random, snapshotImage, snapshotGroup, cloneSnapshot, rollBackImage, deleteSnapshot, deleteSnapshot, compareSnapshots)(t)
+	Choose(t.Random, snapshotImage, snapshotGroup, cloneSnapshot, flattenClone, relocateImage, rollBackImage, deleteSnapshot, deleteSnapshot, compareSnapshots)(t)
 }
 
 // claimHead reserves one of candidates against other snapshots, a rollback and its deletion. Its guests may still migrate or reboot.
@@ -113,6 +114,12 @@ func cloneSnapshot(t *Task) {
 		snapshotImage(t)
 	} else if len(snapshot.lineage) < maxLineageLength {
 		t.startImage(snapshot.Clone())
+	}
+}
+
+func flattenClone(t *Task) {
+	if clones := slices.DeleteFunc(slices.Clone(t.Images), func(image *Image) bool { return !image.isClone }); len(clones) > 0 {
+		t.relocate(Choose(t.Random, clones...), true)
 	}
 }
 

@@ -248,7 +248,7 @@ func (image *Image) deleteSnapshots() {
 // Clone creates a clone without a guest, like CreateImage. The caller must add it to Images.
 func (s *Snapshot) Clone() *Image {
 	c := s.Image.cluster
-	clone := &Image{cluster: c, random: c.NewRandom(), granuleSize: s.Image.granuleSize}
+	clone := &Image{cluster: c, random: c.NewRandom(), granuleSize: s.Image.granuleSize, isClone: true}
 	clone.beginFromSnapshot(s)
 	clone.Name = fmt.Sprint("clone", uint64(clone.ID))
 	c.LogEvent("clone %v to %v", s, clone)

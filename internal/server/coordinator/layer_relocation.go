@@ -135,7 +135,7 @@ func (c *Coordinator) copyVersion(ctx context.Context, sessions extentio.Session
 		if version.Base == base.PlainHandle {
 			c.addSparseCopy(&writes, version.Target, contents[index])
 		} else {
-			writes.AddWrite(extentio.Map{version.Target}, r.Start, contents[index])
+			c.addCopy(&writes, version.Target, r.Start, contents[index])
 		}
 	}
 	return sessions.Execute(ctx, writes.Commands())

@@ -170,9 +170,14 @@ var sparseCopyZeros [sparseCopySize]byte
 func (c *Coordinator) addSparseCopy(list *extentio.CommandList, target base.Extent, data []byte) {
 	for start := 0; start < len(data); start += sparseCopySize {
 		if chunk := data[start:min(start+sparseCopySize, len(data))]; !bytes.Equal(chunk, sparseCopyZeros[:len(chunk)]) {
-			for _, command := range list.AddWrite(extentio.Map{target}, target.Range.Start+base.FileOffset(start), chunk) {
-				command.CDB.SetGroupNumber(c.config.CopyGroupNumber)
-			}
+			c.addCopy(list, target, target.Range.Start+base.FileOffset(start), chunk)
 		}
+	}
+}
+
+// addCopy adds a write that the landing record does not take for a guest's.
+func (c *Coordinator) addCopy(list *extentio.CommandList, target base.Extent, offset base.FileOffset, data []byte) {
+	for _, command := range list.AddWrite(extentio.Map{target}, offset, data) {
+		command.CDB.SetGroupNumber(c.config.CopyGroupNumber)
 	}
 }
