@@ -21,6 +21,8 @@ var (
 	// RollBackImage is not repeated, because a guest may have started after the first attempt.
 	RollBackImage = Endpoint[SnapshotRequest, Empty]{"/v1/snapshot/rollback", false}
 	CloneSnapshot = Endpoint[CloneSnapshotRequest, Empty]{"/v1/image/clone", true}
+	// SpreadSnapshot takes one step towards a copy on every unit. Repeat it until it is done.
+	SpreadSnapshot = Endpoint[NameRequest, SpreadProgress]{"/v1/snapshot/spread", true}
 	// ListClones returns the direct clones of a snapshot, or of any snapshot that an image has had.
 	ListClones = Endpoint[NameRequest, []Image]{"/v1/image/children", true}
 )
@@ -87,6 +89,11 @@ type SnapshotRequest struct {
 type RenameSnapshotRequest struct {
 	Name    string `json:"name"`
 	NewName string `json:"new_name"`
+}
+
+// SpreadProgress is the state of a snapshot's copies after one step.
+type SpreadProgress struct {
+	IsDone bool `json:"done"`
 }
 
 // CloneSnapshotRequest creates all of CloneNames, or none.

@@ -13,6 +13,8 @@ type CloneSpec struct {
 	Name string
 	// Verifier, if set, lets HasClones recognize a repeated request.
 	Verifier *Verifier
+	// IsCopy makes it the start of a copy of the snapshot; see SpreadStep.
+	IsCopy bool
 }
 
 // HasClones reports whether an earlier request has created all of specs.
@@ -23,11 +25,14 @@ func (s *State) HasClones(specs []CloneSpec) bool {
 	})
 }
 
-// ListClones returns the direct clones of a snapshot, or those of all layers of an image, oldest first.
+// ListClones returns the direct clones of a snapshot and of its copies, or those of all layers of an image, oldest first.
 func (s *State) ListClones(id base.FileID) (clones []File) {
 	parents := s.layersByFile.Keys(id)
 	if file, _ := s.files.Get(id); file.IsSnapshot() {
 		parents = []LayerID{file.Layering.Layer}
+		for _, other := range s.listFlatCopies(id) {
+			parents = append(parents, other.Layering.Layer)
+		}
 	}
 	for _, parent := range parents {
 		for child := range s.layersByParent.Scan(parent) {
@@ -46,7 +51,7 @@ func (s *State) FindCloneParent(clone File) (Snapshot, bool) {
 	return snapshot, err == nil
 }
 
-// PrepareClones adds a head under Snapshot for each of Specs. The caller puts
+// PrepareClones adds a head under Snapshot, or under one of its copies, for each of Specs. The caller puts
 // them on the units, and applies CreateClones or AbandonLayers.
 type PrepareClones struct {
 	Snapshot base.FileID
@@ -66,27 +71,29 @@ func (c PrepareClones) apply(s *State) (prepared []PreparedClone, err error) {
 		return nil, fmt.Errorf("%w: a request makes 1 to %d clones, not %d", ErrInvalid, MaxClonesPerCommand, len(c.Specs))
 	}
 	snapshot, err := s.GetSnapshot(c.Snapshot)
-	if err = cmp.Or(err, s.checkUnitsReady(snapshot.File), s.checkLayersAtRest(snapshot.ImageID)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	for _, id := range s.ListFileUnits(snapshot.File) {
-		if unit, _ := s.units.Get(id); unit.Draining {
-			return nil, fmt.Errorf("%w: unit %q of snapshot %q is being drained; wait for that", ErrLayered, unit.Name, snapshot.Image.Name)
-		}
-	}
-	if len(s.getLayerView(snapshot.Layering.Layer).levels) > MaxCloneDepth {
-		return nil, fmt.Errorf("%w: %q already inherits from %d levels of images", ErrLimit, snapshot.Image.Name, MaxCloneDepth)
+	sources, err := s.newCloneSources(snapshot)
+	if err != nil {
+		return nil, err
 	}
 	for _, spec := range c.Specs {
 		_, found, err := s.findEntry(RootID, spec.Name)
 		if found {
 			err = fmt.Errorf("%q %w", spec.Name, ErrExists)
 		}
+		source := snapshot
+		if spec.IsCopy {
+			err = cmp.Or(err, s.checkClonable(snapshot))
+		} else {
+			source = sources.selectNext()
+		}
 		if err = cmp.Or(err, s.checkImagePath(RootID, spec.Name)); err != nil {
 			return nil, err
 		}
 		s.last.File++
-		head, err := s.addLayer(s.last.File, snapshot.Layering.Layer, nil)
+		head, err := s.addLayer(s.last.File, source.Layering.Layer, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -108,12 +115,14 @@ func (c CreateClones) apply(s *State) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
+	sources := append(s.listFlatCopies(c.Snapshot), snapshot)
 	for _, prepared := range c.Clones {
 		head, err := s.getPreparedLayer(prepared.Head)
 		if err != nil {
 			return None{}, err
 		}
-		if head.Parent != snapshot.Layering.Layer || head.File == snapshot.ImageID {
+		index := slices.IndexFunc(sources, func(source Snapshot) bool { return head.Parent == source.Layering.Layer && head.File != source.ImageID })
+		if index < 0 {
 			return None{}, fmt.Errorf("%w: layer %d is not that of a clone of %q", ErrLayersChanged, head.ID, snapshot.Image.Name)
 		}
 		clone := File{
@@ -125,9 +134,12 @@ func (c CreateClones) apply(s *State) (None, error) {
 			return None{}, err
 		}
 		// The clone depends on the snapshot's units anyway, so its own extents start there too.
-		s.setHomeUnit(&clone, append(head.ListUnits(), snapshot.HomeUnit)[0])
+		s.setHomeUnit(&clone, append(head.ListUnits(), sources[index].HomeUnit)[0])
 		s.storeChanged(&clone)
 		s.setLayerStatus(head.ID, LayerLive, 0)
+		if prepared.IsCopy {
+			s.recordCopy(c.Snapshot, clone)
+		}
 	}
 	return None{}, nil
 }

@@ -215,6 +215,7 @@ func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) er
 	}
 	s.storeChanged(&snapshot)
 	s.snapshotsByName.Set(image.ID, prepared.Name, snapshot.ID)
+	s.recordCopySnapshot(image, snapshot.ID)
 	s.setLayerStatus(prepared.Frozen, LayerLive, snapshot.ID)
 	s.setLayerStatus(prepared.Head, LayerLive, 0)
 	image.Layering.Layer, image.Layering.PlainFrom = prepared.Head, prepared.Head
@@ -276,6 +277,7 @@ func (c DeleteSnapshot) apply(s *State) (None, error) {
 	snapshot.LinkCount = 0
 	s.files.Set(c.File, snapshot.File)
 	s.snapshotsByName.Delete(snapshot.ImageID, snapshot.Name)
+	s.snapshotCopies.DeleteGroup(c.File)
 	s.deleteOpensAndLocks(c.File)
 	s.deleteIfUnreferenced(c.File)
 	s.recordSnapshotNameChange()

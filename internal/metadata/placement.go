@@ -53,18 +53,20 @@ func (s *State) selectHomeUnit() (Unit, error) {
 	if len(candidates) == 0 {
 		return Unit{}, fmt.Errorf("%w: no unit accepts allocations", ErrNoSpace)
 	}
-	getScore := func(unit Unit) uint64 {
-		weight := unit.HomeFileCount + 1
-		if s.GetClusterVersion() >= base.ClusterVersion2 {
-			weight += uint64(s.tallies.imageWeights.Get(unit.ID))
-		}
-		score := s.GetUnitSpace(unit.ID).Free() / weight
-		if unit.Status == UnitInService {
-			score += MaxUnitSize
-		}
-		return score
+	return slices.MaxFunc(candidates, func(a, b Unit) int { return cmp.Compare(s.getPlacementScore(a, 0), s.getPlacementScore(b, 0)) }), nil
+}
+
+// getPlacementScore counts addedWeight for the files that unit is about to get.
+func (s *State) getPlacementScore(unit Unit, addedWeight uint64) uint64 {
+	weight := unit.HomeFileCount + 1 + addedWeight
+	if s.GetClusterVersion() >= base.ClusterVersion2 {
+		weight += uint64(s.tallies.imageWeights.Get(unit.ID))
 	}
-	return slices.MaxFunc(candidates, func(a, b Unit) int { return cmp.Compare(getScore(a), getScore(b)) }), nil
+	score := s.GetUnitSpace(unit.ID).Free() / weight
+	if unit.Status == UnitInService {
+		score += MaxUnitSize
+	}
+	return score
 }
 
 // setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file. A snapshot allocates nothing, so it is not counted.

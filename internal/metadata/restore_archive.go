@@ -71,6 +71,7 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 	layers, err := storage.restoreLayers(input)
 	report := storage.listLosses()
 	storage.dropUnmappedBirths()
+	s.forgetCopies()
 	if report.Layers = layers; err == nil {
 		err = s.beginRestoredTerm(input.Term)
 	}

@@ -113,6 +113,7 @@ type State struct {
 	layerCleanups   table.Map[base.FileID, CleanupNumber]
 	layerBytes      table.Map[base.UnitID, uint64] // See RecordLayerBytes.
 	layerTransfers  table.Map[base.FileID, LayerTransfer]
+	snapshotCopies  table.Grouped[base.FileID, base.FileID, snapshotCopy] // By original snapshot and image.
 
 	tallies tallies
 
@@ -177,6 +178,7 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.layerCleanups),
 		table.OfMap(&s.layerBytes),
 		table.OfMap(&s.layerTransfers),
+		table.OfGrouped(&s.snapshotCopies),
 	})
 }
 

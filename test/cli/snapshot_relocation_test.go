@@ -83,3 +83,17 @@ func TestConversionDrainsImagesWithSnapshots(t *testing.T) {
 	require.Equal(t, queryJSON[[]admin.Unit](t, c.CLI, "unit", "list")[1].IsConverted(), true)
 	c.requireAllContents()
 }
+
+func TestSpreadSnapshotPlacesItsClonesOnItsCopies(t *testing.T) {
+	c := startLayeredCluster(t, testcluster.Options{UnitCount: 2})
+	c.RunCLI("snapshot", "spread", "debian@v1")
+	c.RunCLI("snapshot", "spread", "debian@v1")
+	c.RunCLI("image", "clone", "debian@v1", "vm2", "vm3", "vm4", "vm5")
+	parents := map[string]bool{}
+	for _, clone := range queryJSON[[]admin.Image](t, c.CLI, "image", "children", "debian@v1")[1:] {
+		parents[clone.Parent], c.contents[clone.Name] = true, c.contents["debian@v1"]
+	}
+	require.Equal(t, parents, map[string]bool{"debian@v1": true, "debian.v1.unit1@v1": true})
+	c.RunCLI("check")
+	c.requireAllContents()
+}

@@ -83,6 +83,7 @@ func NewHandler(config Config) http.Handler {
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.AllowRestore, leader.allowRestore)
 	addQuery(r, admin.WatchImage, leader.watchImage)
+	addQuery(r, admin.SpreadSnapshot, leader.spreadSnapshot)
 	addSnapshotEndpoints(r)
 
 	addQuery(r, admin.ListHosts, leader.listHosts)
