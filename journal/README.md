@@ -67,6 +67,7 @@
 | [simulation](decisions/simulation.md) | Deterministic simulation |
 | [snapshot-metadata](decisions/snapshot-metadata.md) | Snapshots in the metadata and the leader: births, layers and the order of their commands |
 | [snapshot-restore](decisions/snapshot-restore.md) | Restoring and checking layers: the units' tables win |
+| [layered-relocation](decisions/layered-relocation.md) | Relocation, drain, flattening and spreading of images with snapshots and of clones |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
 | [space-across-replays](decisions/space-across-replays.md) | Keeping a write's space across a replay |
 | [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |

@@ -68,7 +68,9 @@ The guard's last design has been tried only by its author, and only with QEMU 7.
 
 They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/snapshot-metadata.md).
 
-1. Not built: relocation, drain, conversion, flatten and spread of layered images. Each is refused. A relocation must also move the home of an image's snapshots, and keep a child's handles a superset of its parent's.
+1. [Moves](decisions/layered-relocation.md) refuse an image that has clones, and the flattening of a clone with snapshots on its template's units. A failed first batch leaves the image dependent on its destination.
+   An unreadable block stops an image's move, instead of being left for last. Frozen layers are copied inside the guest's pause. The source's rows are erased by a sweep of the whole unit for each layer, while the image's snapshots wait.
+   Every restore forgets the copies of a spread snapshot. No move was timed, or tested with a full disk. No conversion with layers was tested with a fault.
 2. Not built: a restore that is not exact, and a `check` that compares the units' layer tables. Hidden layers stay live in those tables.
    One inexact restore is not refused: a forced one of a backup from before the first snapshot, with no readable archive. Its images then lack the overwrites since that snapshot.
 3. No test reaches the check of a replica's release. `test/cluster` has only images of 16 MiB, so each of its cleanups and rollbacks takes one step.
@@ -80,7 +82,7 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 
 See [snapshot-differences](decisions/snapshot-differences.md).
 
-1. Not built: `image flatten`, `image du`, `snapshot spread`, and the space of each snapshot in its listing.
+1. Not built: `image du`, and the space of each snapshot in its listing.
 2. Not tested: a booted guest; a snapshot over vhost-user or a socket of `agent attach`; an old image with `@` in its name; a killed `import-diff`.
 3. A difference sends one command for each extent, and for each run of a new extent, one at a time. It is not measured on a large, fragmented image.
 4. `--all` groups only guests with a `-uuid`, and a guest with more than 16 disks fails. An NBD client of a snapshot needs a leader to reconnect.

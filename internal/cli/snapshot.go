@@ -27,7 +27,7 @@ const (
 
 func newSnapshotCommand() *cobra.Command {
 	parent := newParentCommand("snapshot", "Create, list, delete and roll back snapshots of images",
-		newSnapshotCreateCommand(), newSnapshotDeleteCommand(), newSnapshotRenameCommand(), newSnapshotRollbackCommand())
+		newSnapshotCreateCommand(), newSnapshotDeleteCommand(), newSnapshotRenameCommand(), newSnapshotRollbackCommand(), newSnapshotSpreadCommand())
 	parent.Aliases = []string{"snap"}
 	for _, command := range []*cobra.Command{newSnapshotListCommand(), newSnapshotPurgeCommand()} {
 		command.ValidArgsFunction = completeImageName

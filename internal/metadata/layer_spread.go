@@ -40,8 +40,8 @@ func (s *State) FindSpreadStep(snapshot Snapshot) (SpreadStep, error) {
 			continue
 		}
 		name := fmt.Sprintf("%s.%s.%s", template.Image.Name, snapshot.Name, unit.Name)
-		image, err := s.Lookup(RootID, name)
-		if err != nil {
+		image, _ := s.Lookup(RootID, name) // The creation of the clone reports an invalid name.
+		if image.ID == 0 {
 			return SpreadStep{Unit: unit.ID, Name: name}, nil
 		}
 		link, isLinked := s.snapshotCopies.Get(snapshot.ID, image.ID)

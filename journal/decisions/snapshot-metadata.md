@@ -42,4 +42,4 @@ A rollback keeps the image's size, and the bytes beyond the snapshot's size read
 
 ## Why it is off
 
-`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. Without relocation, a unit with a layered image cannot be drained or converted. A restore that is not exact is refused, so a lost unit with layers blocks it.
+`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. A restore that is not exact is refused, so a lost unit with layers blocks it.
