@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -31,18 +32,26 @@ type (
 	Activity = base.Activity
 )
 
+// ErrOutdatedTables is a result of File.QuerySources.
+var ErrOutdatedTables = errors.New("the migration's source has written since this QEMU loaded the disk's qcow2 tables")
+
 // QuerySources returns those of earlier, in their order, that have not ended. Without earlier, it finds the older members of an
 // image, or the other users of an ordinary file that have guestID or are silent. It finds none before cluster version 7.
-func (f *File) QuerySources(ctx context.Context, guestID string, earlier []Source) (sources []Source, err error) {
-	arguments := companion.SourcesArguments{File: f.ID(), Owner: []byte(f.owner), GuestId: []byte(guestID)}
+// It fails with ErrOutdatedTables if another attachment of an image has written since the last call with loadsTables.
+func (f *File) QuerySources(ctx context.Context, guestID string, earlier []Source, loadsTables bool) (sources []Source, err error) {
+	var hasOutdatedTables bool
+	arguments := companion.SourcesArguments{File: f.ID(), Owner: []byte(f.owner), GuestId: []byte(guestID), LoadsTables: loadsTables}
 	for _, source := range earlier {
 		arguments.Ids = append(arguments.Ids, companion.EncodeSourceID(source.SourceID))
 	}
 	err = f.inode.client.callServer(ctx, func(session *nfsclient.Session) (err error) {
 		arguments.Client = uint64(session.ClientID)
-		sources, err = session.Companion.QuerySources(ctx, arguments)
+		sources, hasOutdatedTables, err = session.Companion.QuerySources(ctx, arguments)
 		return err
 	})
+	if err == nil && hasOutdatedTables && !loadsTables {
+		err = ErrOutdatedTables
+	}
 	return sources, newPathError("query sources", f.name, err)
 }
 

@@ -67,13 +67,13 @@ func (a *attachment) startWatchLocked(g guest.Guest) error {
 	if a.disk != nil || !file.IsDestination() && !mayHaveSharedSource {
 		return nil
 	}
-	sources, err := file.QuerySources(a.table.ctx, g.ID, nil)
+	sources, err := file.QuerySources(a.table.ctx, g.ID, nil, false)
 	if len(sources) == 0 {
 		return err
 	}
 	// Only libvirt tells that no file is between the two QEMUs.
 	isStreamLive := g.Phase == guest.Announced || blockjob.AreRunning(sources) && g.IsLoading() && g.Phase != guest.Restoring
-	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: isStreamLive}})
+	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: isStreamLive, IsShared: !file.IsDestination()}})
 }
 
 // newMirrorGuard returns device itself unless a block job could read its image through another user.
@@ -174,11 +174,11 @@ func (g *mirrorGuard) readImage(offset, length int64) []byte {
 	return data
 }
 
-func (g *mirrorGuard) querySources() ([]client.Source, error) {
+func (g *mirrorGuard) querySources(loadsTables bool) ([]client.Source, error) {
 	if len(g.watch.AtOpen) == 0 {
 		return nil, nil
 	}
-	sources, err := g.file.QuerySources(g.ctx, g.connection.peer.uuid, g.watch.AtOpen)
+	sources, err := g.file.QuerySources(g.ctx, g.connection.peer.uuid, g.watch.AtOpen, loadsTables)
 	if err == nil && len(sources) == 0 {
 		g.watch.AtOpen = nil
 	}
@@ -189,7 +189,7 @@ func (g *mirrorGuard) recordActivation() (err error) {
 	if len(g.watch.AtOpen) == 0 || !blockjob.HasQCOW2Header(g.readImage) {
 		return nil
 	}
-	if g.watch.AtActivation, err = g.querySources(); err != nil {
+	if g.watch.AtActivation, err = g.querySources(true); err != nil {
 		return err
 	}
 	return g.attachment.table.records.watches.save(g.watch)
@@ -206,9 +206,9 @@ func (g *mirrorGuard) checkSources(risk blockjob.Risk, isQCOW2 bool) error {
 	if !mustTake && (risk == blockjob.RiskNone || risk != blockjob.RiskErasure && g.passedCount > 0) {
 		return nil
 	}
-	atArrival, err := g.querySources()
+	atArrival, err := g.querySources(false)
 	deadline := time.Now().Add(sourceEndTimeout)
-	for current := atArrival; err == nil && len(current) > 0 && g.connection.canReceiveReplies(); current, err = g.querySources() {
+	for current := atArrival; err == nil && len(current) > 0 && g.connection.canReceiveReplies(); current, err = g.querySources(false) {
 		switch err, mustWait := g.watch.Check(atArrival, current), g.watch.MustWait(risk, isQCOW2, atArrival); {
 		case err != nil:
 			return err

@@ -40,6 +40,8 @@ type Attachment struct {
 	IsUnwritten bool `since:"7"`
 	// IsRevokedByWrite means that it may read only until the image's next write.
 	IsRevokedByWrite bool `since:"7"`
+	// Tables is the state of the image format's tables that its user has loaded last.
+	Tables TableState `since:"7"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.

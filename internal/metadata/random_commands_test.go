@@ -185,6 +185,7 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 		weighCommand(g, 2, RecordGuestDisks{GuestID: owner, Disks: []base.GuestDisk{{Name: "disk", Identity: base.DiskIdentity{File: file.ID}}}}),
 		weighCommand(g, 2, AllowRestore{File: file.ID}),
 		weighCommand(g, 2, UseRestorePermission{File: file.ID, Host: client.Host, Owner: owner}),
+		weighCommand(g, 2, RecordTableLoad{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 10, StartDestination{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RefuseDestination{File: file.ID, Attachment: attachment.ID}),
 	}

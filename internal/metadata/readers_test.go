@@ -75,3 +75,18 @@ func TestUnwrittenAttachmentsReadUntilTheImageIsWritten(t *testing.T) {
 		f.requireRole(reader, RoleRevoked)
 	}
 }
+
+func TestOnlyAWriteOfAnotherAttachmentOutdatesLoadedTables(t *testing.T) {
+	f := newImageFixture(t)
+	destination := f.addDestination()
+	mustApply(f.fixture, f.newWrite(f.holder))
+	requireConflict(f.fixture, RecordTableLoad{File: f.image, Attachment: destination.Attachment}, f.hosts[0])
+	f.returnLayout(f.hosts[0], f.image)
+	mustApply(f.fixture, newMediatedWrite(f.holder, f.image, 0, 1))
+	for _, writer := range []Requester{f.holder, f.holder, destination} {
+		mustApply(f.fixture, RecordTableLoad{File: f.image, Attachment: destination.Attachment})
+		f.requireLoggedWrite(writer)
+		attachment, _ := f.attachments.Get(f.image, destination.Attachment)
+		requireEqual(f.fixture, "the tables are outdated", attachment.Tables == TablesOutdated, writer == f.holder)
+	}
+}

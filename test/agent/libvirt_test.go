@@ -182,9 +182,13 @@ func (s *libvirtScenario) migrate(source, destination *hypervisor) {
 }
 
 func startLibvirtScenario(t *testing.T) *libvirtScenario {
+	return startLibvirtScenarioOn(t, writeBootDisk(t, "raw"))
+}
+
+func startLibvirtScenarioOn(t *testing.T, diskPath string) *libvirtScenario {
 	requireRoot(t)
 	cluster := startCluster(t, 8*config.MiB)
-	copyToExport(t, writeBootDisk(t, "raw"), formatURL(cluster.Agents[0], imageName))
+	copyToExport(t, diskPath, formatURL(cluster.Agents[0], imageName))
 	s := &libvirtScenario{t: t, cluster: cluster, directory: createSocketDirectory(t)}
 	s.serial = serialLog(filepath.Join(s.directory, "serial"))
 	require.NoError(t, os.WriteFile(string(s.serial), nil, 0o600))

@@ -38,6 +38,11 @@ var (
 // startSource returns a paused QEMU on d.
 func (d sparseDisk) startSource(t *testing.T, discardMode string) (s *guestScenario, source *machine) {
 	s = &guestScenario{startCluster(t, 64*config.MiB), t, "qcow2"}
+	return s, d.startSourceIn(s, discardMode)
+}
+
+func (d sparseDisk) startSourceIn(s *guestScenario, discardMode string) *machine {
+	t := s.t
 	path, write := filepath.Join(t.TempDir(), "disk"), "write -P 7 "
 	if d.isCompressed {
 		write += "-c "
@@ -50,7 +55,7 @@ func (d sparseDisk) startSource(t *testing.T, discardMode string) (s *guestScena
 	copyToExport(t, path, formatURL(s.Agents[0], imageName))
 	options := s.describeMachine(0, "-S")
 	options.discardMode = discardMode
-	return s, startMachine(t, options)
+	return startMachine(t, options)
 }
 
 func (d sparseDisk) requireData(s *guestScenario, commands ...string) {

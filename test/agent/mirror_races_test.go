@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -92,6 +93,39 @@ func TestWaitingMirrorErasesNothingAfterAFault(t *testing.T) {
 			injectFault(s, source)
 			s.waitForLog(1, mirrorRefusalText)
 			s.requirePattern("7")
+		})
+	}
+}
+
+// The job's first write would replace the table that the source has allocated, and its agent cannot report that write.
+func TestMirrorWithOutdatedTablesIsRefusedWithoutTheSourcesAgent(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"image killed", "image restarted", "shared killed", "shared restarted"} {
+		t.Run(name, func(t *testing.T) {
+			disk, cluster := sparseDisks["no first table"], startClusterWithSharedImage
+			if strings.HasPrefix(name, "image") {
+				cluster = func(t *testing.T) *testcluster.Cluster { return startCluster(t, 64*config.MiB) }
+			}
+			s := &guestScenario{cluster(t), t, "qcow2"}
+			source, options := disk.startSourceIn(s, "unmap"), s.describeMachine(1, incomingArguments...)
+			options.discardMode = "unmap"
+			destination := startMachine(t, options)
+			source.runDiskCommands("flush")
+			server := map[string]any{"type": "unix", "path": destination.monitorPath + ".nbd"}
+			destination.exportNode("disk")
+			source.execute("blockdev-add", map[string]any{"driver": "nbd", "node-name": "target", "export": "disk", "server": server})
+			source.runDiskCommands("write -P 8 1M 1M", "flush")
+			s.Agents[0].Kill()
+			if strings.HasSuffix(name, "restarted") {
+				s.restartAgent(0)
+			}
+			source.execute("blockdev-mirror", map[string]any{"job-id": "mirror", "device": "disk", "target": "target", "sync": "full"})
+			s.waitForLog(1, mirrorRefusalText)
+			destination.quit()
+			s.restartAgent(0)
+			source.runDiskCommands("write -P 9 11G 1M", "flush")
+			source.requireNoDiskError()
+			disk.requireData(s, "-c", "read -P 8 1M 1M", "-c", "read -P 9 11G 1M")
 		})
 	}
 }
@@ -189,6 +223,62 @@ func TestMigratedGuestWritesAfterAFaultAtTheSwitchover(t *testing.T) {
 				destination.requireNoDiskError()
 			})
 		}
+	}
+}
+
+// The source's agent returns between the destination's activation and its first write, and must record no write.
+func TestMigratedGuestWritesAfterALateRestartOfTheSourcesAgent(t *testing.T) {
+	t.Parallel()
+	for _, killTime := range []string{"before the activation", "after the activation"} {
+		t.Run(killTime, func(t *testing.T) {
+			s, source := plainDisk.startSource(t, "unmap")
+			destination := s.startDestination(1)
+			capabilities := []map[string]any{{"capability": "late-block-activate", "state": true}}
+			destination.execute("migrate-set-capabilities", map[string]any{"capabilities": capabilities})
+			source.execute("cont", nil)
+			source.runDiskCommands("write 2M 4k")
+			source.migrateTo(destination)
+			if killTime == "before the activation" {
+				s.Agents[0].Kill()
+			}
+			destination.execute("cont", nil) // This guest does not write.
+			s.restartAgent(0)
+			source.runDiskCommands("read 0 4k") // It proves the reconnection, but makes a large write wait for the source's end.
+			source.quit()
+			destination.runDiskCommands("write 1M 4k", "flush")
+			destination.requireNoDiskError()
+		})
+	}
+}
+
+// erasingProgram alternately writes itself and zeros to the first 4 KiB of its disk, as mkfs does, and prints like bootProgram.
+var erasingProgram = []byte{
+	0x31, 0xc0, 0x8e, 0xc0, 0xbb, 0x00, 0x7c, // xor ax,ax; mov es,ax; mov bx,program
+	0xb9, 0x01, 0x00, 0xba, 0x80, 0x00, 0xb8, 0x08, 0x03, 0xcd, 0x13, 0x72, 0x0c, // loop: write; jc failure
+	0x81, 0xf3, 0x00, 0xfc, // xor bx,0xfc00, which selects the zeros at 0x8000, or the program
+	0xb0, '.', 0xba, 0xf8, 0x03, 0xee, 0xeb, 0xe7, // print; jmp loop
+	0xb0, 'E', 0xba, 0xf8, 0x03, 0xee, 0xfa, 0xf4, // failure: print; cli; hlt
+}
+
+func TestLibvirtMigratesAGuestThatKeepsErasingItsDisk(t *testing.T) {
+	for format, options := range map[string]string{"raw": "preallocation=off", "qcow2": "cluster_size=4k"} {
+		t.Run(format, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "disk")
+			sector := make([]byte, 512)
+			copy(sector, erasingProgram)
+			copy(sector[510:], "\x55\xaa")
+			require.NoError(t, os.WriteFile(path+".sector", sector, 0o600))
+			runTool(t, "qemu-img", "create", "-f", format, "-o", options, path, "4M")
+			runTool(t, "qemu-io", "-f", format, "-c", "write -s "+path+".sector 0 512", path)
+			s := startLibvirtScenarioOn(t, path)
+			template := strings.Replace(diskTemplate, "type='raw'", "type='"+format+"' detect_zeroes='unmap'", 1)
+			s.first.runVirsh("create", s.writeDomain("vm", guestUUID, template, formatDomainSocketPath(guestUUID)))
+			s.serial.requireProgress(t)
+			for range *migrationCount / 2 {
+				s.migrate(s.first, s.second)
+				s.migrate(s.second, s.first)
+			}
+		})
 	}
 }
 

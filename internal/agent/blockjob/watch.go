@@ -16,6 +16,8 @@ type Watch struct {
 	AtOpen []base.Source `json:"at_open"`
 	// IsStreamLive is false if the source may have stopped before that open, as it can if it migrates into a file or a pipe.
 	IsStreamLive bool `json:"is_stream_live"`
+	// IsShared means that the image has no attachments, so the servers record no write, and only a source's counts show one.
+	IsShared bool `json:"is_shared"`
 	// AtActivation is from the destination's last read of a qcow2 header, which follows the arrival of the state.
 	AtActivation []base.Source `json:"at_activation"`
 }
@@ -67,5 +69,9 @@ func (w Watch) MustWait(risk Risk, isQCOW2 bool, sources []base.Source) bool {
 			return before.Incarnation == source.Incarnation && before.StartReadCount == source.StartReadCount
 		})
 	}
-	return risk == RiskErasure || risk == RiskCopy && slices.ContainsFunc(sources, mayHaveReadStart) || risk >= RiskChunk && AreRunning(sources)
+	mayHaveWritten := func(source base.Source) bool {
+		return source.Incarnation == 0 || !slices.ContainsFunc(w.AtActivation, func(before base.Source) bool { return before.Incarnation == source.Incarnation })
+	}
+	return w.IsShared && isQCOW2 && slices.ContainsFunc(sources, mayHaveWritten) ||
+		risk == RiskErasure || risk == RiskCopy && slices.ContainsFunc(sources, mayHaveReadStart) || risk >= RiskChunk && AreRunning(sources)
 }

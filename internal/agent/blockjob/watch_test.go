@@ -7,6 +7,15 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+func TestSharedQCOW2ImageNeedsCountsSinceItsActivation(t *testing.T) {
+	for incarnation, expected := range map[uint64]bool{0: true, 1: false, 2: true} {
+		watch := Watch{IsShared: true, AtActivation: []base.Source{{Activity: base.Activity{Incarnation: 1}}}}
+		if mustWait := watch.MustWait(RiskNone, true, []base.Source{{Activity: base.Activity{Incarnation: incarnation}}}); mustWait != expected {
+			t.Errorf("a write waits for incarnation %d: %t, expected %t", incarnation, mustWait, expected)
+		}
+	}
+}
+
 func TestOnlyAProofThatASourceRunsRefusesItsDestination(t *testing.T) {
 	type sources = []base.Source
 	newSource := func(owner string, incarnation, flushCount, modificationCount uint64) base.Source {

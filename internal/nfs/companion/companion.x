@@ -527,11 +527,15 @@ struct sources_arguments {
     opaque guest_id<MAX_NAME_LENGTH>;
     /* The sources to ask. If it is empty, the leader finds those of owner. */
     source_id ids<MAX_SOURCE_COUNT>;
+    /* Owner is about to load the tables of a qcow2 image. */
+    bool loads_tables;
 };
 
 struct sources_result {
     status status;
     source sources<MAX_SOURCE_COUNT>;
+    /* Another attachment has written since the last call with loads_tables. */
+    bool has_outdated_tables;
 };
 
 program COMPANION_PROGRAM {

@@ -5786,11 +5786,12 @@ func (m *Source) GetEncodedSizeBytes() (nTotal int) {
 // Type definition "sources_arguments".
 
 type SourcesArguments struct {
-	Client  uint64
-	File    uint64
-	Owner   []byte
-	GuestId []byte
-	Ids     []SourceId
+	Client      uint64
+	File        uint64
+	Owner       []byte
+	GuestId     []byte
+	Ids         []SourceId
+	LoadsTables bool
 }
 
 func (m *SourcesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -5860,6 +5861,16 @@ func (m *SourcesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		}
 		*mSave = m
 	}
+	{
+		mSave := &m.LoadsTables
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
 done:
 	return
 }
@@ -5917,6 +5928,14 @@ func (m *SourcesArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
 			}
 		}
 	}
+	{
+		m := m.LoadsTables
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
 done:
 	return
 }
@@ -5939,14 +5958,16 @@ func (m *SourcesArguments) GetEncodedSizeBytes() (nTotal int) {
 			nTotal += m.GetEncodedSizeBytes()
 		}
 	}
+	nTotal += 4
 	return
 }
 
 // Type definition "sources_result".
 
 type SourcesResult struct {
-	Status  Status
-	Sources []Source
+	Status            Status
+	Sources           []Source
+	HasOutdatedTables bool
 }
 
 func (m *SourcesResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -5986,6 +6007,16 @@ func (m *SourcesResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		}
 		*mSave = m
 	}
+	{
+		mSave := &m.HasOutdatedTables
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
 done:
 	return
 }
@@ -6019,6 +6050,14 @@ func (m *SourcesResult) WriteTo(w io.Writer) (nTotal int64, err error) {
 			}
 		}
 	}
+	{
+		m := m.HasOutdatedTables
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
 done:
 	return
 }
@@ -6032,6 +6071,7 @@ func (m *SourcesResult) GetEncodedSizeBytes() (nTotal int) {
 			nTotal += m.GetEncodedSizeBytes()
 		}
 	}
+	nTotal += 4
 	return
 }
 

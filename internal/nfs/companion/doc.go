@@ -67,7 +67,8 @@
 //
 // From cluster version 7, OPEN_CONSISTENT is OPEN_ATTACHMENT that fails with ERR_IN_USE beside a live member that has
 // written. If it makes the attachment read-only, the image's next write revokes that. QUERY_SOURCES calls QUERY_ACTIVITY
-// on the sources of a migration, so that its destination can tell a block job from its guest. It changes nothing.
+// on the sources of a migration, so that its destination can tell a block job from its guest. With loads_tables
+// it recalls their write layouts, and the servers record their next write.
 //
 // # First write
 //

@@ -34,13 +34,13 @@ func (id SourceId) Decode() base.SourceID {
 }
 
 // QuerySources returns the sources that have not ended. It returns none before cluster version 7.
-func (c Client) QuerySources(ctx context.Context, arguments SourcesArguments) (sources []base.Source, err error) {
+func (c Client) QuerySources(ctx context.Context, arguments SourcesArguments) (sources []base.Source, hasOutdatedTables bool, err error) {
 	var result SourcesResult
 	if err = c.call(ctx, procedureQuerySources, &arguments, &result, &result.Status); isUnsupported(err) {
-		return nil, nil
+		return nil, false, nil
 	}
 	for _, source := range result.Sources {
 		sources = append(sources, base.Source{SourceID: source.Id.Decode(), Activity: source.Activity.Decode()})
 	}
-	return sources, err
+	return sources, result.HasOutdatedTables, err
 }

@@ -22,7 +22,13 @@ func (s *service) CompanionV1QuerySources(ctx context.Context, arguments *compan
 		if c.GetClusterVersion() < base.ClusterVersion7 { // An agent of release 0.3.0 cannot answer.
 			return companion.ERR_UNSUPPORTED
 		}
+		if arguments.LoadsTables {
+			if err := c.RecordTableLoad(ctx, c.client, file, string(arguments.Owner)); err != nil {
+				return err
+			}
+		}
 		sources, err := c.QuerySources(ctx, c.client, file, string(arguments.Owner), string(arguments.GuestId), ids)
+		result.HasOutdatedTables = c.FindAttachment(c.client, file, string(arguments.Owner)).Tables == metadata.TablesOutdated
 		for _, source := range sources {
 			result.Sources = append(result.Sources, companion.Source{Id: companion.EncodeSourceID(source.SourceID), Activity: companion.EncodeActivity(source.Activity)})
 		}

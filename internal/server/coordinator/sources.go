@@ -50,6 +50,26 @@ func (c *Coordinator) QuerySources(
 	return sources[:min(len(sources), base.MaxSourceCount)], nil
 }
 
+// FindAttachment returns the attachment of owner on the host of client, or zero.
+func (c *Coordinator) FindAttachment(client metadata.Client, file base.FileID, owner string) (found metadata.Attachment) {
+	c.View(func(state *metadata.State) {
+		for _, attachment := range state.GetOwnership(file).Attachments {
+			if attachment.Host == client.Host && attachment.Owner == owner {
+				found = attachment
+			}
+		}
+	})
+	return found
+}
+
+// RecordTableLoad replicates metadata.RecordTableLoad, unless file is shared or nobody else has written since the last one.
+func (c *Coordinator) RecordTableLoad(ctx context.Context, client metadata.Client, file base.FileID, owner string) (err error) {
+	if attachment := c.FindAttachment(client, file, owner); attachment.ID != 0 && attachment.Tables != metadata.TablesCurrent {
+		_, err = ProposeExclusive(ctx, c, "record table load", file, metadata.RecordTableLoad{File: file, Attachment: attachment.ID})
+	}
+	return err
+}
+
 // selectSharedSources returns the users that have guestID, or cannot tell theirs. If none has it, any
 // guest may be the source, so their requests prove nothing, and it returns them without their Activity.
 func selectSharedSources(users []base.Source, guestID string) (sources []base.Source) {
