@@ -27,7 +27,7 @@ const (
 	DomainStarted DomainEvent = "started"
 	// DomainReconnected means that libvirt has restarted beside the running domain.
 	DomainReconnected DomainEvent = "reconnect"
-	// DomainSaved means that QEMU has ended after a save to any path. The hook reports no other "stopped".
+	// DomainSaved means that QEMU has ended after a managed save. The hook reports no other "stopped".
 	DomainSaved    DomainEvent = "stopped"
 	DomainReleased DomainEvent = "release"
 )
@@ -46,7 +46,7 @@ type DomainReport struct {
 	Event DomainEvent
 	// Sockets are created by DomainStarting, and last until DomainReleased.
 	Sockets []Socket
-	// SaveDigest identifies the save that DomainStarting loads, and at later events the domain's managed save. It may be empty.
+	// SaveDigest identifies the save that DomainStarting loads, and at DomainSaved and DomainReleased the domain's managed save. It may be empty.
 	SaveDigest string
 	// PID is that of QEMU, if Event.IsRunning.
 	PID int

@@ -31,8 +31,8 @@ func (r domainRecord) getStoreKey() string { return r.UUID }
 type guestRecord struct {
 	process
 	guest.Guest
-	// InitialDigest is the argument of guest.Domain.Release.
-	InitialDigest *string `json:"initial_digest,omitempty"`
+	// IsDomain means that libvirt has reported its start, so the record lasts until libvirt reports its end.
+	IsDomain bool `json:"is_domain,omitempty"`
 }
 
 func (r guestRecord) getStoreKey() string { return attachmentKey{Peer: r.process}.formatOwner() }
@@ -102,7 +102,7 @@ func (t *guestTable) saveLocked(record guestRecord) {
 		return
 	}
 	if !found {
-		t.removeExitedLocked(func(other guestRecord) bool { return other.InitialDigest == nil })
+		t.removeExitedLocked(func(other guestRecord) bool { return !other.IsDomain })
 	}
 	t.byProcess[record.process] = record
 	if err := t.guests.save(record); err != nil {
@@ -127,13 +127,13 @@ func (t *guestTable) publishDisks(record guestRecord) {
 	}
 }
 
-// removeExitedLocked returns the last of the removed records that has an InitialDigest.
+// removeExitedLocked returns the last of the removed records that is a domain's.
 func (t *guestTable) removeExitedLocked(isSelected func(guestRecord) bool) (ended guestRecord) {
 	for _, record := range t.byProcess {
 		if isSelected(record) && record.hasExited() {
 			delete(t.byProcess, record.process)
 			_ = t.guests.remove(record.getStoreKey()) // A record that stays only occupies space.
-			if record.InitialDigest != nil {
+			if record.IsDomain {
 				ended = record
 			}
 		}
@@ -185,19 +185,16 @@ func (t *guestTable) applyDomainEvent(report DomainReport) error {
 	case DomainStarting:
 		domain = domain.BeginStart(report.SaveDigest)
 	case DomainSaved:
-		domain = domain.Release(ended.Guest, ended.InitialDigest, report.SaveDigest)
+		domain = guest.NewSavedDomain(ended.Guest, report.SaveDigest)
 	case DomainReleased:
-		domain = domain.Release(ended.Guest, nil, report.SaveDigest)
+		domain = domain.Release(report.SaveDigest)
 	case DomainStarted, DomainReconnected:
 		p, err := identifyProgram(report.PID)
 		if err != nil || p.uuid != report.UUID {
 			return errors.Join(fmt.Errorf("pid %d is not the QEMU of domain %s", report.PID, report.UUID), err)
 		}
 		record := t.getRecordLocked(p)
-		record.Guest, domain = record.FinishLoading(), domain.EndStart()
-		if record.InitialDigest == nil {
-			record.InitialDigest = &report.SaveDigest
-		}
+		record.Guest, record.IsDomain, domain = record.FinishLoading(), true, domain.EndStart()
 		t.saveLocked(record)
 	}
 	if reflect.ValueOf(domain).IsZero() {

@@ -143,6 +143,16 @@ func newLibvirtHookCommand() *cobra.Command {
 	})
 }
 
+func newSaveWatchCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    libvirt.WatchCommandName,
+		Short:  "Record the managed saves that libvirt writes, for its hook",
+		Hidden: true,
+		Args:   checkArguments,
+		RunE:   func(*cobra.Command, []string) error { return libvirt.RunSaveWatch() },
+	}
+}
+
 func newKeeperCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    keeper.CommandName,

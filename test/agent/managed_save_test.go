@@ -33,6 +33,36 @@ func (s *libvirtScenario) requireRefusedStart(h *hypervisor, expected string) {
 	requireToolFailure(s.t, h.newVirshCommand("start", "vm"), expected)
 }
 
+// libvirt's hook gets the same calls after 'virsh save' as after 'virsh managedsave'.
+func TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath(t *testing.T) {
+	s := startLibvirtScenario(t)
+	h, older, definition := s.first, filepath.Join(s.directory, "older"), s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID))
+	h.runVirsh("define", definition)
+	s.startDomain(h)
+	h.runVirsh("managedsave", "vm")
+	copyFile(t, h.getManagedSavePath(), older)
+	s.startDomain(h, "--force-boot")
+	for _, placement := range []string{"copied", "renamed", "copied and edited"} {
+		t.Log(placement)
+		copyFile(t, older, h.getManagedSavePath())
+		switch placement {
+		case "renamed":
+			copyFile(t, older, h.getPath("renamed"))
+			require.NoError(t, os.Rename(h.getPath("renamed"), h.getManagedSavePath()))
+		case "copied and edited":
+			h.runVirsh("save-image-define", "/var/lib/libvirt/qemu/save/vm.save", definition, "--paused")
+		}
+		h.runVirsh("save", "vm", filepath.Join(s.directory, "other"))
+		s.requireRefusedStart(h, refusedSaveMessage)
+		s.startDomain(h, "--force-boot")
+	}
+
+	t.Log("a managed save replaces a placed one")
+	copyFile(t, older, h.getManagedSavePath())
+	h.runVirsh("managedsave", "vm")
+	s.startDomain(h)
+}
+
 func TestManagedSaveNeedsNoCommand(t *testing.T) {
 	for name, template := range map[string]string{"NBD": commandLineTemplate, "vhost-user": vhostDiskTemplate} {
 		t.Run(name, func(t *testing.T) {

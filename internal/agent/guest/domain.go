@@ -35,15 +35,15 @@ func (d Domain) BeginStart(loadedDigest string) Domain {
 // EndStart follows the launch of QEMU, its failure, or a reboot of the host.
 func (d Domain) EndStart() Domain { return Domain{ManagedSave: d.ManagedSave} }
 
-// Release follows the end of the domain's QEMU. digest identifies the domain's managed save, and is empty if it has none.
-// initialDigest is what digest was while ended was running, because libvirt keeps a managed save across other runs.
-// It is nil if that is unknown, or unless libvirt has saved ended.
-func (d Domain) Release(ended Guest, initialDigest *string, digest string) Domain {
-	switch {
-	case digest == "":
+// NewSavedDomain follows the end of a guest whose memory libvirt has written to the managed save with the given digest.
+func NewSavedDomain(ended Guest, digest string) Domain {
+	return Domain{ManagedSave: ManagedSave{digest, ended.Disks}}
+}
+
+// Release follows every end of the domain's QEMU. digest identifies the domain's managed save, which libvirt keeps across other runs.
+func (d Domain) Release(digest string) Domain {
+	if digest == "" {
 		return Domain{}
-	case initialDigest != nil && *initialDigest != digest:
-		return Domain{ManagedSave: ManagedSave{digest, ended.Disks}}
 	}
 	return d.EndStart()
 }

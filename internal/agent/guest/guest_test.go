@@ -261,20 +261,23 @@ func TestReleaseRecordsOnlyTheSaveOfThatRun(t *testing.T) {
 	earlier := Domain{Start: Start{Kind: StartBoot}, ManagedSave: ManagedSave{"earlier", []Disk{{GuestDisk: baseDisk}}}}
 	ended := Guest{Disks: []Disk{{GuestDisk: rootDisk}}}
 	for name, testCase := range map[string]struct {
-		initialDigest          *string
+		isSaved                bool
 		digest, loadedDigest   string
 		expectedSavedDiskNames string
 	}{
-		"new save":             {new(""), "new", "new", "root"},
-		"replaced save":        {new("earlier"), "new", "new", "root"},
-		"another file":         {new(""), "new", "earlier", ""},
-		"unknown file":         {new(""), "", "", ""},
-		"removed save":         {new("earlier"), "", "earlier", ""},
-		"save of another run":  {new("stale"), "stale", "stale", ""},
-		"failed start":         {nil, "earlier", "earlier", "base"},
-		"start was unreported": {nil, "new", "new", ""},
+		"new save":            {true, "new", "new", "root"},
+		"another file":        {true, "new", "earlier", ""},
+		"unknown file":        {false, "", "", ""},
+		"removed save":        {false, "", "earlier", ""},
+		"save of another run": {false, "stale", "stale", ""},
+		"failed start":        {false, "earlier", "earlier", "base"},
+		"placed save":         {false, "new", "new", ""},
 	} {
-		domain := earlier.Release(ended, testCase.initialDigest, testCase.digest)
+		domain := earlier
+		if testCase.isSaved {
+			domain = NewSavedDomain(ended, testCase.digest)
+		}
+		domain = domain.Release(testCase.digest)
 		domain.Announcement = StartRestore
 		names := ""
 		for _, disk := range New("vm", ChannelLive, domain.BeginStart(testCase.loadedDigest)).SavedDisks {

@@ -31,12 +31,11 @@ func (m modelMemory) clone() modelMemory {
 }
 
 type modelProcess struct {
-	guest         Guest
-	memory        modelMemory
-	attachments   map[string]base.AttachmentID
-	accesses      map[string]Access
-	stops         map[string]uint64 // The expected fingerprints.
-	initialDigest *string
+	guest       Guest
+	memory      modelMemory
+	attachments map[string]base.AttachmentID
+	accesses    map[string]Access
+	stops       map[string]uint64 // The expected fingerprints.
 }
 
 // model is one guest whose management never loads a save beside the running guest through a migration's channel, and never overrides a refusal.
@@ -98,7 +97,7 @@ func (m *model) startProcess(channel Channel, start Start, memory modelMemory) *
 		}
 	}
 	if m.hasHook {
-		m.domain, p.initialDigest = m.domain.EndStart(), new(m.managedDigest)
+		m.domain = m.domain.EndStart()
 		m.setGuest(p, p.guest.FinishLoading())
 	}
 	return p
@@ -140,7 +139,7 @@ func (m *model) endProcess(p *modelProcess) {
 		}
 	}
 	if m.hasHook {
-		m.domain = m.domain.Release(p.guest, p.initialDigest, m.managedDigest)
+		m.domain = m.domain.Release(m.managedDigest)
 	}
 }
 
@@ -239,7 +238,9 @@ func (m *model) listRunningActions() map[string]func() {
 		"destroy":  m.endGuest,
 		"managed save": func() {
 			isSettled, save := m.isSettled(), m.saveMemory()
-			m.managedDigest = save.digest
+			if m.managedDigest = save.digest; m.hasHook {
+				m.domain = NewSavedDomain(m.running.guest, save.digest)
+			}
 			m.endGuest()
 			if m.hasHook && rapid.Bool().Draw(m.t, "start") {
 				m.running = m.startProcess(ChannelLive, Start{StartRestore, save.digest}, save)

@@ -8,10 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -41,11 +38,17 @@ func RunHook(ctx context.Context, agents []config.Agent, operation string, input
 	for _, candidates := range bySocket {
 		err = errors.Join(err, reportToAgent(ctx, candidates, event, text))
 	}
-	if err != nil && event.IsRunning() { // An edited copy of an earlier release's script passes every failure on to libvirt.
-		slog.Warn("the agent will refuse this guest's managed save", "error", err)
+	if event.IsRunning() { // An edited copy of an earlier release's script passes every failure on to libvirt.
+		warnOfRefusedSave(err)
 		return nil
 	}
 	return err
+}
+
+func warnOfRefusedSave(cause error) {
+	if cause != nil {
+		slog.Warn("the agent will refuse this guest's managed save", "error", cause)
+	}
 }
 
 func reportToAgent(ctx context.Context, candidates []agent.Controller, event agent.DomainEvent, text []byte) error {
@@ -58,7 +61,7 @@ func reportToAgent(ctx context.Context, candidates []agent.Controller, event age
 	}
 	report, err := newReport(event, text, directory)
 	if event == agent.DomainSaved && report.SaveDigest == "" {
-		return nil
+		return err
 	}
 	if !usesAgent || event == agent.DomainReconnected || event == agent.DomainReleased {
 		var cancel context.CancelFunc
@@ -82,13 +85,13 @@ func newReport(event agent.DomainEvent, text []byte, directory agent.SocketDirec
 	case event == agent.DomainStarting:
 		report.SaveDigest = findLoadedDigest(d.UUID)
 		report.Sockets, err = listSockets(d, directory)
-	case event == agent.DomainReleased, event == agent.DomainSaved && isSaving(d):
-		report.SaveDigest, _ = findManagedDigest(d) // An unreadable save is not recorded.
+	case event == agent.DomainSaved && isSaving(d):
+		err = callSaveWatch("GetDigest", d, &report.SaveDigest)
+	case event == agent.DomainReleased:
+		report.SaveDigest, _ = findManagedDigest(d) // The record of an unreadable save is removed.
 	case event.IsRunning():
-		pid, readErr := os.ReadFile(filepath.Join(stateDirectory, d.Name+".pid"))
-		report.PID, _ = strconv.Atoi(strings.TrimSpace(string(pid))) // The agent checks it.
-		report.SaveDigest, err = findManagedDigest(d)
-		err = errors.Join(err, readErr)
+		warnOfRefusedSave(callSaveWatch("Begin", d, new(bool)))
+		report.PID, err = readPID(d.Name) // The agent checks it.
 	}
 	return report, err
 }

@@ -18,6 +18,7 @@ import (
 const (
 	// managedSaveDirectory has a domain's managed save as NAME.save.
 	managedSaveDirectory = "/var/lib/libvirt/qemu/save"
+	saveSuffix           = ".save"
 	// A save begins with saveMagic and, within saveHeaderSize, the domain's name and UUID (libvirt's qemu_saveimage.h).
 	saveMagic      = "LibvirtQemudSave"
 	saveHeaderSize = 4096
@@ -59,7 +60,7 @@ func computeSaveDigest(path, uuid string) (string, error) {
 
 // findManagedDigest returns the digest of the managed save of d, or "" if it has none.
 func findManagedDigest(d domain) (string, error) {
-	digest, err := computeSaveDigest(filepath.Join(managedSaveDirectory, d.Name+".save"), d.UUID)
+	digest, err := computeSaveDigest(filepath.Join(managedSaveDirectory, d.Name+saveSuffix), d.UUID)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
