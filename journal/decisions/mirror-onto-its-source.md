@@ -118,7 +118,7 @@ An ordinary migration survived a kill of the leader, the source or either agent,
 | Refuse every erasure beside a source at once | The same losses remain, since a request can arrive after the source's end, and a guest's `mkfs` would fail under libvirt |
 | Acknowledge and defer a job's writes, or give the image back at the source's next write | qcow2 flushes between the steps of an allocation, so they must be saved, and the source's cached refcounts are then outdated |
 | Report the source's reads and queries of holes, instead of ordering them | Fails if its agent dies meanwhile |
-| Record a qcow2 source's first write after the activation in the log | It would close the remaining loss, in which that source's agent dies. It adds a log entry to each downtime. Not built |
+| Record a qcow2 source's first write after the activation in the log | It would close the remaining loss, in which that source's agent dies. It adds a log entry to each downtime. [Built later](#recording-the-sources-write) |
 
 **Cost.** These are medians of 40 migrations of an idle guest with `late-block-activate`, timed around the monitor's `cont` and a `qemu-io` write of 4 KiB, each including about 0.8 ms for the monitor.
 Three alternating runs per version shared 32 cores with a load of 65-110, on the storage of `test/agent`, so only large differences count.
@@ -132,3 +132,22 @@ Three alternating runs per version shared 32 cores with a load of 65-110, on the
 The last column comes from later runs, beside which the first design took 8.6, 6.4 and 12.4 ms for raw, and 9.7, 7.7 and 16.0 ms for qcow2.
 The second design took a qcow2 image with one log entry, and recorded the write with another. Now one does both, and a small write to a raw disk asks nobody. About 2 ms remain at each of qcow2's two steps.
 If the source's agent has just died, a step that asks it waits up to `recall_timeout`.
+
+## Recording the source's write
+
+One loss remained. A source wrote after its destination had loaded the qcow2 tables, and its agent then died with the only count of that write. The job's first write replaced the new L1 entry.
+`TestMirrorWithOutdatedTablesIsRefusedWithoutTheSourcesAgent` showed it for an image and, which nobody had listed, for a shared one.
+
+| Option | Result |
+|---|---|
+| Without an answer from the source, the first write waits | A dead agent never reports the source's end, so an ordinary migration loses its disk. Chosen only for shared qcow2 images, which have no attachments |
+| The same, only if the guest's first cluster needs an allocation | Still refuses overlays and disks with snapshots |
+| The destination's agent compares what QEMU has read with the image | QEMU loads refcount blocks and L2 tables lazily, so that needs a durable record of every read |
+| The source's next write revokes the destination | Wrong: QEMU also loads the tables at its open, while the source runs |
+| **`RecordTableLoad` recalls the source's write layouts, and its next write marks the destination's tables as outdated** | Chosen. The mark is in the log entry of that write, and the next load clears it |
+
+It costs a recall and a log entry at each load that follows a write of the source: one at the open, and one in the downtime. We have not timed it.
+It does not help a source that has flushed and then stays idle: that job's allocation equals a guest's, and still takes the image, with the data intact.
+
+A model tester then tried ordinary migrations. A guest that keeps zeroing the start of its raw or qcow2 disk survived 10 of 10 migrations under libvirt, and a restart of the source's agent around the activation records no write.
+A read of a stopped source still makes a first write of 64 KiB wait for that source's end.

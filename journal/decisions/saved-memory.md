@@ -79,6 +79,26 @@ Its log has the reason, but `virsh save` to another path gives the same one, and
 **Clocks.** No admission depends on one. The agent's remaining timeouts end in a refusal (the hook's 30 s), in the answer that a user is live (500 ms), or in a reconnection (2 s).
 `reportOrder` compares readings of the host's monotonic clock, but only as sequence numbers of hook calls.
 
+## Who wrote the managed save
+
+The remainder above needed a fact that tells `virsh managedsave` from `virsh save` beside a placed file. These were judged by reading, except the last:
+
+| Option | Result |
+|---|---|
+| A name of the run in the save | Its header has the inactive definition, without the domain's id, and no hook can add to the definition of a boot |
+| Ask libvirt whether it has a managed save | A hook runs under the domain's lock, and a later query races with the next start |
+| Find libvirt's I/O helper at QEMU's last flush | It scans `/proc` on the I/O path, and a vhost-user guest sends no flush |
+| Remember the digests of earlier saves | Misses saves to other paths, and those of other hosts |
+| inotify | It names no process, so `cp` equals libvirt |
+| fanotify in the agent | It needs `CAP_SYS_ADMIN`, and each restart of the agent would refuse every guest's next save |
+| A fanotify queue that only the hook reads | Unread events keep deleted saves allocated, unless they carry file handles, which not every file system has |
+| **One process per host that reads fanotify's events** | Chosen |
+
+It hashes a save when libvirt's own pid has modified it during a save job. `virsh save-image-define` also writes with that pid, but reads the file first. A memory snapshot has another job.
+If the process has missed a domain's start, that save is refused. It replaced the digest that the agent kept from each domain's start, but the agent's packages grew by about 150 lines.
+Its limit: it reads the file and the job after the event, so a process that is stopped from a snapshot into that path until a later `virsh save` would misjudge it.
+`TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath` replaced the script.
+
 ## Size
 
 We expected the agent to shrink, and it did not: this change added about 100 lines to it. The state machine and the records of guests and managed saves are as long as the dating was, and about 35 lines read the records of 0.3.0.

@@ -42,7 +42,7 @@ func TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath(t *testing.T) {
 	h.runVirsh("managedsave", "vm")
 	copyFile(t, h.getManagedSavePath(), older)
 	s.startDomain(h, "--force-boot")
-	for _, placement := range []string{"copied", "renamed", "copied and edited"} {
+	for _, placement := range []string{"copied", "renamed", "copied and edited", "snapshot"} {
 		t.Log(placement)
 		copyFile(t, older, h.getManagedSavePath())
 		switch placement {
@@ -51,6 +51,10 @@ func TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath(t *testing.T) {
 			require.NoError(t, os.Rename(h.getPath("renamed"), h.getManagedSavePath()))
 		case "copied and edited":
 			h.runVirsh("save-image-define", "/var/lib/libvirt/qemu/save/vm.save", definition, "--paused")
+		case "snapshot":
+			require.NoError(t, os.Remove(h.getManagedSavePath()))
+			h.runVirsh("snapshot-create-as", "vm", "--no-metadata", "--memspec", "/var/lib/libvirt/qemu/save/vm.save", "--diskspec", "vda,snapshot=no")
+			s.serial.requireProgress(t)
 		}
 		h.runVirsh("save", "vm", filepath.Join(s.directory, "other"))
 		s.requireRefusedStart(h, refusedSaveMessage)
