@@ -83,6 +83,8 @@ func (w *saveWatch) readEventsLocked() {
 		case d == nil || int(event.Pid) != libvirtPID:
 		case event.Mask&unix.FAN_ACCESS != 0:
 			d.isEdited = true
+		case !isSaving(domain{Name: d.Name}): // A snapshot of memory has the same format.
+			d.digest = ""
 		default: // libvirt truncates the file first, and completes its header last.
 			d.digest, _ = findManagedDigest(domain{Name: d.Name, UUID: d.UUID})
 			d.isEdited = d.isEdited && d.digest != ""
