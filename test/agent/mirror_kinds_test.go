@@ -108,7 +108,7 @@ func TestMirrorOfAGuestThatHasJustFlushedErasesNothing(t *testing.T) {
 				options.discardMode = discardMode
 				destination := startMachine(t, options)
 				source.runDiskCommands("flush")
-				source.startMirror(destination.exportNode("disk"), "raw")
+				source.startMirror(destination.exportDisk(), "raw")
 				s.waitForLog(1, mirrorWaitText)
 				destination.kill()
 				source.quit()
@@ -143,7 +143,7 @@ func TestMirrorWithOutdatedTablesIsRefusedAfterARestartOfItsAgent(t *testing.T) 
 	options.discardMode = "unmap"
 	destination := startMachine(t, options)
 	source.runDiskCommands("flush")
-	url := destination.exportNode("disk")
+	url := destination.exportDisk()
 	source.runDiskCommands("write -P 8 10G 1M", "flush")
 	s.restartAgent(1)
 	source.requireFailedMirror(url)
@@ -208,12 +208,12 @@ func TestMigratedGuestAllocatesClustersBesideTheSource(t *testing.T) {
 	destination.requireNoDiskError()
 }
 
-// exportNode returns the URL at which m serves a block node.
-func (m *machine) exportNode(name string) (url string) {
+// exportDisk returns the URL at which m serves its disk.
+func (m *machine) exportDisk() (url string) {
 	socketPath := m.monitorPath + ".nbd"
 	m.execute("nbd-server-start", map[string]any{"addr": map[string]any{"type": "unix", "data": map[string]any{"path": socketPath}}})
-	m.execute("nbd-server-add", map[string]any{"device": name, "writable": true})
-	return formatSocketURL(socketPath, name)
+	m.execute("nbd-server-add", map[string]any{"device": "disk", "writable": true})
+	return formatSocketURL(socketPath, "disk")
 }
 
 func TestMirrorIntoItsOwnSharedImageIsRefused(t *testing.T) {

@@ -112,7 +112,7 @@ func TestMirrorWithOutdatedTablesIsRefusedWithoutTheSourcesAgent(t *testing.T) {
 			destination := startMachine(t, options)
 			source.runDiskCommands("flush")
 			server := map[string]any{"type": "unix", "path": destination.monitorPath + ".nbd"}
-			destination.exportNode("disk")
+			destination.exportDisk()
 			source.execute("blockdev-add", map[string]any{"driver": "nbd", "node-name": "target", "export": "disk", "server": server})
 			source.runDiskCommands("write -P 8 1M 1M", "flush")
 			s.Agents[0].Kill()
@@ -165,7 +165,7 @@ func TestMirrorIntoItsOwnEncryptedImageIsRefused(t *testing.T) {
 				options.leadingArguments, options.discardMode = []string{"-object", secret}, discardMode
 				machines = append(machines, startMachine(t, options))
 			}
-			source, url := machines[0], machines[1].exportNode("disk")
+			source, url := machines[0], machines[1].exportDisk()
 			source.runDiskCommands("flush")
 			source.requireFailedMirror(url)
 			source.runDiskCommands("read -P 7 0 32M", "write 0 4k")

@@ -156,16 +156,24 @@ func TestMigratedGuestModifiesItsDiskBesideTheSource(t *testing.T) {
 }
 
 func TestMigratedGuestErasesItsDiskOnceTheSourceHasEnded(t *testing.T) {
-	s, source, destination := startMigratedScenario(t)
-	result := make(chan error, 1)
-	go func() {
-		result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"), nil)
-	}()
-	requireWaiting(t, result)
-	source.quit()
-	require.NoError(t, <-result)
-	destination.requireNoDiskError()
-	s.requireDiskContents(imageName, make([]byte, mirrorDiskSize))
+	t.Parallel()
+	for name, isAgentRestarted := range map[string]bool{"no fault": false, "source agent restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			s, source, destination := startMigratedScenario(t)
+			if isAgentRestarted { // That is no end of the source.
+				s.restartAgent(0)
+			}
+			result := make(chan error, 1)
+			go func() {
+				result <- destination.tryExecute("human-monitor-command", destination.formatDiskCommand("write -z -u 0 16M"), nil)
+			}()
+			requireWaiting(t, result)
+			source.quit()
+			require.NoError(t, <-result)
+			destination.requireNoDiskError()
+			s.requireDiskContents(imageName, make([]byte, mirrorDiskSize))
+		})
+	}
 }
 
 // The first request of this job writes an L2 table, because the compressed clusters of the disk's two ends share their storage.
