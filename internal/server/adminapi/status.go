@@ -15,8 +15,12 @@ import (
 
 const poolWarningPercent = 80
 
-func (l leader) getStatus(context.Context, admin.Empty) (admin.Status, error) {
+func (l leader) getStatus(ctx context.Context, _ admin.Empty) (admin.Status, error) {
 	status := l.summarizeCluster()
+	if status.IsHealthy {
+		problems := l.Units.ListUnnoticedFailures(ctx, l.state.ListUnits())
+		status.IsHealthy, status.Warnings = len(problems) == 0, append(status.Warnings, problems...)
+	}
 	for range l.scanImages {
 		status.ImageCount++
 	}
