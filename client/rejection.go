@@ -47,8 +47,10 @@ func (n *inode) mediateRejectedLog() {
 }
 
 // invalidateAllExtents precedes a replay through the server, which commits other extents than the batches would.
+// The saved writes stay: each record has dropped the sectors that it changes.
 func (n *inode) invalidateAllExtents() {
-	n.invalidateExtents(base.WholeFile())
+	n.cache.Invalidate(base.WholeFile())
+	n.calls.markStale(base.WholeFile())
 	n.cancelBackgroundWork()
 }
 

@@ -21,8 +21,9 @@ import (
 // them back before it uses a new session (safety rule 13).
 
 const (
+	// maxSavedWriteCount applies to each unit.
 	maxSavedWriteCount = 64
-	// maxSavedWritesPerBatch bounds the checksums that one flush computes.
+	// maxSavedWritesPerBatch bounds the checksums that one flush computes for each unit.
 	maxSavedWritesPerBatch = 8
 )
 
@@ -75,23 +76,43 @@ func (n *inode) recordSavedWrites(end retention.Sequence) {
 	if !n.links.HasThirdParty() {
 		return
 	}
-	for sequence := max(n.log.Start(), end-min(end, maxSavedWritesPerBatch)); sequence < end; sequence++ {
-		record := n.log.Get(sequence)
+	var added []*savedWrite // Newest first.
+	countsByUnit := map[base.UnitID]int{}
+	for next := end; next > n.log.Start(); next-- {
+		record := n.log.Get(next - 1)
 		sectors := record.Range.Intersect(base.NewRange(record.Range.Start, retention.MaxRecordSize)) // A zeroing can be longer.
 		for extent := range n.cache.Extents.Clip(sectors) {
 			l := n.links.Find(extent.Unit)
-			if l == nil || !l.IsThirdParty || extent.Range != sectors || !extentio.HasData(extent) {
+			if l == nil || !l.IsThirdParty || extent.Range != sectors || !extentio.HasData(extent) || countsByUnit[extent.Unit] == maxSavedWritesPerBatch {
 				continue
 			}
+			countsByUnit[extent.Unit]++
 			if record.Data == nil {
 				record.Data = make([]byte, sectors.Length())
 			}
-			if saved := (&savedWrite{extent, computeSectorChecksums(record.Data), l.Session}); !n.dropOverwrittenSectors(saved, sequence+1) {
-				n.rollback.writes = append(n.rollback.writes, saved)
+			if saved := (&savedWrite{extent, computeSectorChecksums(record.Data), l.Session}); !n.dropOverwrittenSectors(saved, next) {
+				added = append(added, saved)
 			}
 		}
 	}
-	n.rollback.writes = slices.Delete(n.rollback.writes, 0, max(len(n.rollback.writes)-maxSavedWriteCount, 0))
+	for _, saved := range slices.Backward(added) {
+		n.rollback.addWrite(saved)
+	}
+}
+
+// addWrite evicts only writes to the same unit, since one to another unit shows nothing about this disk.
+func (d *rollbackDetector) addWrite(saved *savedWrite) {
+	count := 0
+	for index, earlier := range slices.Backward(d.writes) {
+		if earlier.extent.Unit != saved.extent.Unit {
+			continue
+		}
+		if count++; count == maxSavedWriteCount {
+			d.writes = slices.Delete(d.writes, index, index+1)
+			break
+		}
+	}
+	d.writes = append(d.writes, saved)
 }
 
 // dropOverwrittenSectors is dropSectors for each record from start on.

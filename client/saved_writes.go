@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,9 @@ const (
 	// maxEarlierFileCount bounds the ended layouts whose writes a client can present. Any others need an operator.
 	maxEarlierFileCount   = 1024
 	maxEarlierSectorCount = companion.MAX_SAVED_SECTOR_COUNT / maxEarlierFileCount
-	maxSectorsPerWrite    = 2
+	// maxSectorsPerUnit bounds what the leader reads for one file.
+	maxSectorsPerUnit = 1024
+	samplesPerWrite   = 2
 )
 
 // savedWritesPresenter is the part of a Client that this file maintains.
@@ -26,13 +29,16 @@ type savedWritesPresenter struct {
 	earlier      []base.SavedWrites // Oldest first.
 }
 
-// keepEarlierWrites replaces the earlier writes of the same layout, unless writes has none.
+// keepEarlierWrites replaces the earlier writes of the same layout on the units that writes has.
 func (p *savedWritesPresenter) keepEarlierWrites(writes base.SavedWrites) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if index := slices.IndexFunc(p.earlier, func(other base.SavedWrites) bool { return other.Key == writes.Key && other.File == writes.File }); index >= 0 {
-		if len(writes.Sectors) == 0 {
-			writes = p.earlier[index]
+		replacing := writes.Sectors
+		for _, sector := range p.earlier[index].Sectors {
+			if !slices.ContainsFunc(replacing, func(other base.SavedSector) bool { return other.Unit == sector.Unit }) {
+				writes.Sectors = append(writes.Sectors, sector)
+			}
 		}
 		p.earlier = slices.Delete(p.earlier, index, index+1)
 	}
@@ -46,21 +52,40 @@ func (n *inode) retireSavedWrites() {
 	n.client.presenter.keepEarlierWrites(writes)
 }
 
-// listSavedWrites returns up to maxSectorCount sectors, newest first, and spread evenly over each write.
+// listSavedWrites returns up to maxSectorCount sectors, of which each unit gets an equal share.
 func (n *inode) listSavedWrites(maxSectorCount int) base.SavedWrites {
-	var sectors []base.SavedSector
+	writesByUnit := map[base.UnitID][][]base.SavedSector{} // Newest first.
 	for _, saved := range slices.Backward(n.rollback.writes) {
-		var remaining []base.SavedSector
+		var sectors []base.SavedSector
 		for index, checksum := range saved.checksums {
 			if checksum != 0 {
-				remaining = append(remaining, base.SavedSector{Unit: saved.extent.Unit, Offset: saved.extent.Storage + base.DeviceOffset(index*base.SectorSize), Checksum: checksum})
+				sectors = append(sectors, base.SavedSector{Unit: saved.extent.Unit, Offset: saved.extent.Storage + base.DeviceOffset(index*base.SectorSize), Checksum: checksum})
 			}
 		}
-		for index := 0; index < len(remaining) && len(sectors) < maxSectorCount; index += (len(remaining) + maxSectorsPerWrite - 1) / maxSectorsPerWrite {
-			sectors = append(sectors, remaining[index])
-		}
+		writesByUnit[saved.extent.Unit] = append(writesByUnit[saved.extent.Unit], sectors)
+	}
+	var sectors []base.SavedSector
+	for _, unit := range slices.Sorted(maps.Keys(writesByUnit)) {
+		sectors = append(sectors, selectSectors(writesByUnit[unit], max(1, min(maxSectorCount/len(writesByUnit), maxSectorsPerUnit)))...)
 	}
 	return base.SavedWrites{Key: n.epoch.Key, File: n.id, Sectors: sectors}
+}
+
+// selectSectors spends up to half of maxCount on samples of each of writes, which are newest first.
+// The rest completes the newest ones, because a write may have changed only one of its sectors.
+func selectSectors(writes [][]base.SavedSector, maxCount int) []base.SavedSector {
+	var samples, others []base.SavedSector
+	for _, sectors := range writes {
+		stride := (len(sectors) + samplesPerWrite - 1) / samplesPerWrite
+		for index, sector := range sectors {
+			if index%stride == 0 && len(samples) < maxCount/2 {
+				samples = append(samples, sector)
+			} else if len(others) < maxCount {
+				others = append(others, sector)
+			}
+		}
+	}
+	return append(samples, others[:min(len(others), maxCount-len(samples))]...)
 }
 
 // startPresentingSavedWrites implements nfsclient.Config.PresentSavedWrites. The next heartbeat repeats a call that fails.
@@ -71,7 +96,7 @@ func (c *Client) startPresentingSavedWrites() {
 	}
 	go func() {
 		defer p.isPresenting.Store(false)
-		var presented, empty []base.SavedWrites // The leader uses the first record of each layout.
+		var presented, empty []base.SavedWrites // The leader uses the first record of each layout that has sectors on its unit.
 		inodes := c.listInodes()
 		for _, n := range inodes {
 			n.mutex.Lock()
