@@ -39,8 +39,16 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		}
 		return err
 	}
-	err = c.runAccess(ctx, a)
+	if err = c.runAccess(ctx, a); err == nil && kind == accessWriteLayout {
+		c.waitForStamps(ctx, command.File)
+	}
 	return grant, err
+}
+
+// waitForStamps follows the end of a write layout, and precedes the next write to its file. Until the
+// stamp, a restarted third-party target needs the saved writes of that layout, so nothing may overwrite them.
+func (c *Coordinator) waitForStamps(ctx context.Context, file base.FileID) {
+	c.Units.WaitForStamps(ctx, file, c.listUnitsOfFiles(file))
 }
 
 func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metadata.Grant, error) {
@@ -92,8 +100,8 @@ func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.Request
 	if client, _ := c.GetClient(command.Client); !client.Stock || command.Mode == base.IOModeRead {
 		result, err = metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
 		if err == nil {
-			c.finishRecalls(command.File) // The next holder does not wait for the stamps.
-			c.Units.WaitForStamps(ctx, c.listUnitsOfFiles(command.File))
+			c.finishRecalls(command.File)
+			c.waitForStamps(ctx, command.File)
 		}
 		return result, err
 	}

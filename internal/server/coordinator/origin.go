@@ -79,10 +79,11 @@ func (p *sessionPing) waitForAnswer() error {
 // runWrite is units.Manager.RunWrite on behalf of a.
 func (c *Coordinator) runWrite(a *access, operation units.Operation) error {
 	a.restorableClaims.Ranges = nil
+	c.waitForStamps(c.Context(), a.file)
 	if a.Origin == nil {
-		return c.Units.RunWrite(operation)
+		return c.Units.RunFileWrite(operation)
 	}
-	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return c.Units.RunFileWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 		return operation(ctx, func(ctx context.Context, id base.UnitID) (*initiator.Session, error) {
 			session, err := sessions(ctx, id)
 			if err == nil {

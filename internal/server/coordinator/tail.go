@@ -74,7 +74,7 @@ func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {
 	if len(extents) == 0 {
 		return nil
 	}
-	return c.Units.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return c.Units.RunFileWrite(func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, extents)
 	})
 }

@@ -151,8 +151,14 @@ func (m *Manager) withConfirmation(ctx context.Context, operation Operation) Ope
 }
 
 func (m *Manager) confirmSession(ctx context.Context, id base.UnitID, session *initiator.Session) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := cancelWithSession(ctx, session)
 	defer cancel(nil)
+	return m.waitForConfirmation(ctx, m.leader.BeginRead(), witnessSwaps{Manager: m, subjectIDs: []base.UnitID{id}})
+}
+
+// cancelWithSession returns a context that also ends with session.
+func cancelWithSession(parent context.Context, session *initiator.Session) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		select {
 		case <-session.Done():
@@ -160,5 +166,5 @@ func (m *Manager) confirmSession(ctx context.Context, id base.UnitID, session *i
 		case <-ctx.Done():
 		}
 	}()
-	return m.waitForConfirmation(ctx, m.leader.BeginRead(), witnessSwaps{Manager: m, subjectIDs: []base.UnitID{id}})
+	return ctx, cancel
 }

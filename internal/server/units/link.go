@@ -44,6 +44,9 @@ type link struct {
 	labeledLog atomic.Pointer[archive.Log]
 	// slotLock guards the blocks after the allocatable space: the label, the stamps and the reuse log.
 	slotLock *semaphore.Weighted
+	// startedStampCount numbers the stamps of a third-party unit. slotLock guards loggedStampNumber, that of the last one in the log.
+	startedStampCount atomic.Uint64
+	loggedStampNumber uint64
 	// isAheadOfMetadata is set for the rest of the term once the unit has shown the metadata to be old.
 	isAheadOfMetadata atomic.Bool
 	// diskRejection is why the latest verification of a third-party unit refused its disk, or nil.

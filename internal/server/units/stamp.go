@@ -48,12 +48,17 @@ func (l *link) attemptStamp(ctx context.Context) bool {
 // advanceStamp verifies the logical unit first, because a target can revert or remap it without ending a session.
 // An unreadable block is no sign of that, since the session has passed verifySession.
 func (l *link) advanceStamp(ctx context.Context) error {
-	run := func(operation Operation) error { return l.RunUnsettled(ctx, operation) }
 	unit, err := l.lockSlots(ctx)
 	if err != nil {
 		return err
 	}
 	defer l.slotLock.Release(1)
+	return l.advanceStampLocked(ctx, unit)
+}
+
+func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err error) {
+	run := func(operation Operation) error { return l.RunUnsettled(ctx, operation) }
+	number := l.startedStampCount.Add(1)
 	if unit, err = l.reuseLog.CountInterruptedRecord(unit, run); err != nil {
 		return err
 	}
@@ -91,7 +96,9 @@ func (l *link) advanceStamp(ctx context.Context) error {
 	if err == nil {
 		l.isDiskTrusted.Store(false)
 		l.swaps.verifiedMark.Store(&mark)
-		_, err = metastore.Propose(l.leader, command)
+		if _, err = metastore.Propose(l.leader, command); err == nil {
+			l.loggedStampNumber = number
+		}
 		if len(unit.Target.UnstampedLayouts) > 0 {
 			l.leader.NotifyChange() // See WaitForStamps.
 		}

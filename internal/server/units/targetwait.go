@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
@@ -191,7 +193,7 @@ func (l *link) verifySavedWrites(w *targetWait, client metadata.Client, presente
 		isAwaited[layoutID{layout.Key, layout.File}] = layout.Host == client.Host
 	}
 	var verified []layoutID
-	for _, writes := range presented {
+	for _, writes := range selectUnitWrites(presented, l.id) {
 		id := layoutID{writes.Key, writes.File}
 		if !isAwaited[id] {
 			continue
@@ -220,37 +222,59 @@ func (l *link) verifySavedWrites(w *targetWait, client metadata.Client, presente
 	return nil
 }
 
-// hasSectors reports whether the disk has those of sectors that are on its unit. An unreadable one is no evidence.
+// selectUnitWrites returns presented with only the sectors on unit id. Records without any come last, since they prove nothing.
+func selectUnitWrites(presented []base.SavedWrites, id base.UnitID) []base.SavedWrites {
+	var selected, empty []base.SavedWrites
+	for _, writes := range presented {
+		writes.Sectors = slices.DeleteFunc(slices.Clone(writes.Sectors), func(sector base.SavedSector) bool { return sector.Unit != id })
+		if len(writes.Sectors) > 0 {
+			selected = append(selected, writes)
+		} else {
+			empty = append(empty, writes)
+		}
+	}
+	return append(selected, empty...)
+}
+
+// hasSectors reports whether the disk has sectors. It reads each block once. An unreadable one is no evidence.
 func (l *link) hasSectors(session *initiator.Session, sectors []base.SavedSector) (bool, error) {
 	readBlocks := NewBlockReader(l.leader.Context(), session)
+	sectorsByBlock := map[base.DeviceOffset][]base.SavedSector{}
 	for _, sector := range sectors {
-		if sector.Unit != l.id {
-			continue
-		}
-		if data, err := readBlocks(base.NewRange(sector.Offset, base.SectorSize)); err != nil && !scsi.IsRejection(err) {
+		start := sector.Offset - sector.Offset%base.BlockSize
+		sectorsByBlock[start] = append(sectorsByBlock[start], sector)
+	}
+	for _, start := range slices.Sorted(maps.Keys(sectorsByBlock)) {
+		block, err := readBlocks(base.NewRange(start, base.BlockSize))
+		if err != nil && !scsi.IsRejection(err) {
 			return false, err
-		} else if err == nil && base.ComputeSectorChecksum(data) != sector.Checksum {
+		}
+		isMissing := func(sector base.SavedSector) bool {
+			index := (sector.Offset - start) / base.SectorSize
+			return base.ComputeSectorChecksum(block[index*base.SectorSize:][:base.SectorSize]) != sector.Checksum
+		}
+		if err == nil && slices.ContainsFunc(sectorsByBlock[start], isMissing) {
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// WaitForStamps follows the return of a layout on units ids. It waits briefly for the stamps after which their writers are no longer needed.
-func (m *Manager) WaitForStamps(ctx context.Context, ids []base.UnitID) {
-	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
-	defer cancel()
+// WaitForStamps waits briefly for the stamps after which units ids no longer need the hosts whose write layouts of file have ended.
+func (m *Manager) WaitForStamps(ctx context.Context, file base.FileID, ids []base.UnitID) {
+	deadline := time.Now().Add(failureTimeout)
 	for _, id := range ids {
-		l, found := m.links.find(id)
 		unit, _, _ := m.getUnit(id)
-		if !found || len(unit.Target.UnstampedLayouts) == 0 {
+		if !slices.ContainsFunc(unit.Target.UnstampedLayouts, func(ended metadata.EndedLayout) bool { return ended.File == file }) {
 			continue
 		}
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		m.leader.NotifyChange()
 		_ = m.leader.WaitUntil(ctx, pollInterval, func() bool { // Without the stamp, a restart of the target needs the host.
 			current, _, _ := m.getUnit(id)
 			layouts := current.Target.UnstampedLayouts
-			return len(layouts) == 0 || layouts[0].Number > unit.Target.EndedLayoutCount || !l.canStamp()
+			return len(layouts) == 0 || layouts[0].Number > unit.Target.EndedLayoutCount || current.Status != metadata.UnitInService
 		})
+		cancel()
 	}
 }
