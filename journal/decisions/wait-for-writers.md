@@ -46,3 +46,18 @@ It read the code behind each witness, scripted the breaks below, and ran about 3
 | An agent's orderly stop beside a guest, and then a reboot of host and unit, needed the operator | The agent synced, but kept its layouts, and the reboot erased its receipts | It returns them after the final sync. Retiring its key would log the counters too, but the client would take a new one at once |
 | `fencefs up` never came back after that, or after a power loss | It started the agents only once the units served, and those waited for the agents | It starts an awaited agent first. If that has no runtime directory, no witness can exist on the one machine, so it trusts the disk |
 | A restore from a sole unit's old disk lost a saved write with no flag and no note, while its writer ran | The restore ends the wait, and asks no host | None. It was in the fault model, but a surviving host has the evidence, so it is a known issue |
+
+## What a model tester found on third-party units
+
+Each case ran against a standalone unit, and has a test in `client/target_restart_test.go`. The first four put an old disk into service.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A write through the server | Only the next periodic stamp covered it | It is answered once the log has a later stamp from the same session. Concurrent writes share one. Checksums in the leader's memory would not survive a failover, and a logged "has written" would make every restart need an operator |
+| A rejected write | Its replay through the server dropped the host's whole record | The record stays, since each write has already dropped its own sectors |
+| A write that changes one sector of a block | The host presented two sectors of each write | It also presents its newest writes whole, up to 1,024 sectors for each file and unit. The leader reads each block once |
+| A striped image with one busy unit | Its writes evicted those to the other unit | The limits apply to each unit |
+| Two hosts that overwrite each other needed an operator after 5 of 8 ordinary restarts | The next holder overwrote the evidence of an ended layout before the stamp | A write grant and a write through the server wait for that stamp too, for up to 1.2 s. Then 0 of 125 restarts did. A first version did not wait while the leader had no data session yet, which is so right after a restart |
+
+So a takeover on a third-party unit now waits for a flush. A write across two extents was a wrong guess: it becomes two records.
+Restarts under direct writes, writes through the server and discards needed no operator in 8 rounds each, and took 0.2-0.6 s on a busy machine. The cost of the stamp for each write through the server is not measured.
