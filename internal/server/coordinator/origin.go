@@ -76,7 +76,7 @@ func (p *sessionPing) waitForAnswer() error {
 	return nil
 }
 
-// runWrite is units.Manager.RunWrite on behalf of a.
+// runWrite is units.Manager.RunFileWrite on behalf of a.
 func (c *Coordinator) runWrite(a *access, operation units.Operation) error {
 	a.restorableClaims.Ranges = nil
 	c.waitForStamps(c.Context(), a.file)
