@@ -12,7 +12,7 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 It is on ([decision](decisions/wait-for-writers.md)).
 
-1. A host keeps its record of the saved writes on a third-party unit only in memory, so the restart of an agent during the outage of the target needs the operator. A replay through the server drops that record, and the host then counts as verified.
+1. A host keeps its record of the saved writes on a third-party unit only in memory, so the restart of an agent during the outage of the target needs the operator. That record is a sample; a checksum of each whole write would need a new form of PRESENT_SAVED_WRITES. The stamp after each write through the server is not timed, and verifies the whole disk identity each time.
 2. `test/simulation` has its own unit manager, which does not wait.
 3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return. So does each write through the server to a unit without a mirror in sync, whose counter `FinishWrite` could carry. Neither is measured.
 4. A restore asks no host, so it accepts a rebooted sole replica on an old disk. It could refuse that replica without a new flag, as `explainRisk` does for a silent peer, or collect the hosts' receipts before it switches the history.
