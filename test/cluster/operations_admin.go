@@ -65,6 +65,11 @@ func drainUnit(t *Task) {
 	t.LogEvent("drain %s, flatten %v", request.Name, request.Flatten)
 	WaitUntil(context.Background(), func() bool {
 		_, err := CallAdmin(t.Cluster, admin.DrainUnit, request)
+		if err != nil && t.restoreCount > 0 && strings.Contains(err.Error(), metadata.ErrNoSpace.Error()) {
+			for _, replicas := range t.Units { // A cancellation does not wait for the archive, so the restore may have undone one.
+				_, _ = CallAdmin(t.Cluster, admin.DrainUnit, admin.DrainUnitRequest{Name: replicas[0].UnitName, Cancel: true})
+			}
+		}
 		return err == nil || strings.Contains(err.Error(), metadata.ErrLayered.Error())
 	})
 	t.HoldFault()
