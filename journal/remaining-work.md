@@ -68,7 +68,7 @@ The guard's last design has been tried only by its author, and only with QEMU 7.
 
 They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/snapshot-metadata.md).
 
-1. [Moves](decisions/layered-relocation.md) refuse an image that has clones, and the flattening of a clone with snapshots on its template's units. A failed first batch leaves the image dependent on its destination.
+1. [Moves](decisions/layered-relocation.md) refuse an image that has clones, and the flattening of a clone with snapshots on its template's units.
    An unreadable block stops an image's move, instead of being left for last. Frozen layers are copied inside the guest's pause. The source's rows are erased by a sweep of the whole unit for each layer, while the image's snapshots wait.
    Every restore forgets the copies of a spread snapshot. No move was timed, or tested with a full disk. No conversion with layers was tested with a fault.
 2. Not built: a restore that is not exact, and a `check` that compares the units' layer tables. Hidden layers stay live in those tables.

@@ -104,11 +104,12 @@ func (s *State) ListFileUnits(file File) []base.UnitID {
 	return units
 }
 
-// listStorageUnits returns every unit on which file owns storage, or on which its layer has a handle.
+// listStorageUnits returns every unit on which file owns storage, or on which its layer has a handle outside a LayerTransfer.
 func (s *State) listStorageUnits(file File) []base.UnitID {
 	units := s.usage.Keys(file.ID)
 	if file.IsLayered() {
-		units = append(units, s.GetLayer(file.Layering.Layer).ListUnits()...)
+		layer := s.GetLayer(file.Layering.Layer)
+		units = append(units, slices.DeleteFunc(layer.ListUnits(), func(unit base.UnitID) bool { return s.isTransferring(layer.File, unit) })...)
 		slices.Sort(units)
 	}
 	return slices.Compact(units)

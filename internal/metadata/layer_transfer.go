@@ -9,11 +9,11 @@ import (
 )
 
 // LayerTransfer names the units whose tables may lack the rows of a file's layers, although those have handles there.
-// No extent is read through these handles. The file gets no new layer until FinishLayerTransfer.
+// No extent is read through a new or leaving handle. The file gets no new layer until FinishLayerTransfer.
 type LayerTransfer struct {
 	// Joining must get all rows, before a relocation writes to them.
 	Joining []base.UnitID
-	// Leaving must lose all rows, after a relocation has moved the last extent.
+	// Leaving must lose all rows, after a relocation has moved the last extent or was abandoned. A unit in both lists joins first.
 	Leaving []base.UnitID
 	// EndsInheritance follows the flattening of a clone. Leaving then has all units of its parent.
 	EndsInheritance bool
@@ -70,6 +70,22 @@ func (s *State) joinUnit(id base.FileID, unit base.UnitID) error {
 		}
 	}
 	return nil
+}
+
+// leaveUnusedTargets follows an abandoned relocation, so that a failed destination does not block the image.
+func (s *State) leaveUnusedTargets(relocation Relocation) {
+	image, _ := s.files.Get(relocation.File)
+	transfer, _ := s.layerTransfers.Get(image.ID)
+	for _, move := range relocation.Moves {
+		unit := move.Target.Unit
+		_, hasHandle := s.GetLayer(image.Layering.Layer).FindHandle(unit)
+		_, hasStorage := s.usage.Get(image.ID, unit)
+		_, isInherited := s.GetLayer(image.Layering.Parent).FindHandle(unit)
+		if hasHandle && !hasStorage && !isInherited && !slices.Contains(transfer.Leaving, unit) {
+			transfer.Leaving = append(slices.Clip(transfer.Leaving), unit)
+			s.layerTransfers.Set(image.ID, transfer)
+		}
+	}
 }
 
 // FinishLayerTransfer follows the durable change of the tables of a LayerTransfer.

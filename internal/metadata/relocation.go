@@ -260,6 +260,9 @@ func (s *State) endRelocation(relocation Relocation, commit bool) {
 		}
 	}
 	s.relocations.Delete(relocation.File)
+	if !commit {
+		s.leaveUnusedTargets(relocation)
+	}
 	if file, found := s.files.Get(relocation.File); found && commit && relocation.FlattenedEnd != 0 {
 		file.InheritedFrom = relocation.FlattenedEnd
 		s.files.Set(file.ID, file)

@@ -251,3 +251,26 @@ func TestRandomRelocationsKeepEveryImageAndSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestAbandonedLayeredMoveLeavesNoDependencyOnItsDestination(t *testing.T) {
+	for _, isJoining := range []bool{true, false} {
+		t.Run(fmt.Sprint("joining=", isJoining), func(t *testing.T) {
+			f := newLayerFixture(t, 2)
+			image := f.addImage(metadata.Placement{})
+			f.addHistory(image)
+			sources, destination := f.listUnitsOfFiles(image), f.findOtherUnit(image)
+			f.failOverAfter(func(state *metadata.State) bool {
+				_, hasTransfer := state.GetLayerTransfer(image)
+				return state.HasLayers(destination) && hasTransfer == isJoining
+			}, func(c *Coordinator) error {
+				return relocateFully(f, c, metadata.BeginRelocation{File: image, Destination: destination})
+			})
+			for id := range f.contents {
+				require.Equal(t, f.listUnitsOfFiles(id), sources)
+			}
+			f.waitUntilEmpty(destination)
+			f.requireAllContents()
+			f.deleteAllFiles()
+		})
+	}
+}
