@@ -40,6 +40,24 @@ A rollback keeps the image's size, and the bytes beyond the snapshot's size read
   The slowest write around a snapshot had a median of 35 ms and a maximum of 295 ms. The slowest of 20 writes between snapshots had 23 and 140 ms. 500 clones, one request after the other, took 6.9 s. The pause needs a quiet machine.
 - The order of the commands is tested, not modeled.
 
+## What a model tester tried
+
+It found no lost write and no wrong content. Its tests are `test/cluster/snapshot*.go` and the event `snapshot_images` of `fencefs bench`.
+
+| Tried | Result |
+|---|---|
+| 1,280 runs of `TestSnapshotSeeds`, on mirrored units under every fault | One bug: a relocation did not mark the copies of a layer's differences, so the landing checker took them for late writes. Two errors of the test itself: it deleted a snapshot twice, and compared mirrors across a checkpoint |
+| Removing the recall, the common commit of a group, the zeroing of a rollback, or the journal's write before a flush | The first seed notices each of the first three, and the sixth names the last as lost data |
+| Each pair of snapshot, clone, rollback and deletion on one snapshot, at eight offsets; crashes in the rollback and cleanup of 1,200 extents, and in a spread | Right bytes, and no layer or space left |
+| Ten runs of `fencefs bench --workload random-faults --random-faults 1.5` with four snapshots of each of 16 images: 40 s, both engines, all three interfaces, ext4 | No violation |
+| 4,000 snapshots beside 1,000 requests a second, on two pairs on ext4, at a load average above 50 | Done in the 58 s that were asked for, and all verified. The slowest write took 449 ms, which needs a quiet machine to mean anything |
+
+- Random faults rarely begin inside a command that takes 15 virtual milliseconds. So one operation delays the leader's links to the units, and crashes a node within that command.
+- Filling a simulated disk once did not fail 84 MiB of first writes, because the ring then gives up its log and its reserve. A new operation keeps the disk full. On such a disk a plain image is flushed and fenced, and a deletion lets the guest resume.
+  Only the injected fault of `fill_unit_disk`, which also refuses overwrites, fails the journal's write.
+- The landing checker needs no layer handles. It identifies a write by its payload, so each clone, and each image after a rollback, writes under an identity of its own.
+- On a unit that never had a layer, the layers read two blocks of zeros before the leader's first UNMAP, and write nothing.
+
 ## Why it is off
 
 `FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. A restore that is not exact is refused, so a lost unit with layers blocks it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -159,4 +160,58 @@ func TestRollbackAndCleanupOfALargeImageSurviveCrashes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A copy is an ordinary image, so a guest can write it after any step of the spread. No clone may have that write.
+func TestClonesOfASpreadSnapshotEqualItAfterCrashesAndWritesToACopy(t *testing.T) {
+	MarkParallel(t)
+	for seed := range *seedCount / 6 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			MarkParallel(t)
+			Run(t, Options{Seed: seed, ReplicaCounts: []int{2, 2, 2}}, func(c *Cluster) {
+				c.RequireProgress("the script", func() { spreadWithFaults(c, int(seed%4)) })
+			})
+		})
+	}
+}
+
+func spreadWithFaults(c *Cluster, writeStep int) {
+	random, template := c.NewRandom(), c.createModelFile("template", oddSize)
+	snapshot := template.createSnapshot("a")
+	template.save(client.OperationWrite, 0, 64<<10, 2)
+	listCopies := func() []string {
+		return slices.DeleteFunc(c.listImageNames(), func(name string) bool { return !strings.HasPrefix(name, "template.a.") })
+	}
+	var written *client.File
+	for step, isDone := 0, false; !isDone; step++ {
+		var crash sync.WaitGroup
+		if victim := Choose(random, c.FindLeader(), Choose(random, c.ListReplicas()...)); victim != nil && step < 8 {
+			crash.Go(func() {
+				time.Sleep(DrawDuration(random, 30*time.Millisecond))
+				victim.CutPower()
+				victim.Start()
+			})
+		}
+		progress, err := CallAdmin(c, admin.SpreadSnapshot, admin.NameRequest{Name: snapshot.name})
+		crash.Wait()
+		c.WaitUntilHealthy()
+		isDone = progress.IsDone || written != nil && err != nil && strings.Contains(err.Error(), "is not known to equal")
+		if copies := listCopies(); step >= writeStep && written == nil && len(copies) > 0 {
+			changed := &modelFile{c, copies[0], slices.Clone(snapshot.expected)}
+			written = changed.open(c.Hosts[0], client.OpenOptions{})
+			changed.execute(written, client.OperationWrite, base.BlockSize, 2<<20, 3) // It stays unsynced.
+		}
+	}
+	c.WaitUntilSettled() // A unit that has just crashed refuses a clone.
+	var files []*modelFile
+	for index := range 6 {
+		files = append(files, snapshot.createClone(fmt.Sprint("clone", index)))
+		files[index].save(client.OperationWrite, index*base.SectorSize, base.BlockSize, 4)
+	}
+	template.close(written)
+	for _, name := range listCopies() {
+		deleteUntilAbsent(c, admin.DeleteSnapshot, admin.SnapshotRequest{Name: admin.JoinSnapshotName(name, "a")})
+		deleteUntilAbsent(c, admin.DeleteImage, admin.DeleteImageRequest{Name: name, Force: true})
+	}
+	deleteInOrder(append([]*modelFile{snapshot, template}, files...)...)
 }
