@@ -60,4 +60,4 @@ It found no lost write and no wrong content. Its tests are `test/cluster/snapsho
 
 ## Why it is off
 
-`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. A restore that is not exact is refused, so a lost unit with layers blocks it.
+`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. [remaining-work](../remaining-work.md) lists what is not tested or measured.
