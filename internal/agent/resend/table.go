@@ -58,6 +58,7 @@ type Entry struct {
 	tag             uint64
 	pendingCount    int // The original and its repetitions.
 	completionIndex uint64
+	isAnswered      bool // The guest has reused its tag, so it has read the reply.
 	// overwrites are the guest's modifications of its range since, newest last.
 	overwrites []client.Mutation
 }
@@ -68,8 +69,8 @@ func (e *Entry) GetProgress() *client.Progress { return &e.progress }
 // Table holds the entries of one attachment in a mapped file. It is safe for concurrent use.
 type Table struct {
 	mutex           sync.Mutex
-	memory          []byte // Nil once it is unmapped.
-	entries         []*Entry
+	memory          []byte   // Nil once it is unmapped.
+	entries         []*Entry // In the order of their sequences.
 	freeSlots       []*slot
 	completionCount uint64
 	lastSequence    uint64
@@ -134,11 +135,16 @@ func newKey(request *block.Request) key {
 	return k
 }
 
+// isOverwriteOf reports whether k, which follows e, belongs in its overwrites.
+func (k key) isOverwriteOf(e *Entry) bool {
+	return k.identity == 0 && e.offset < k.offset+k.length && k.offset < e.offset+e.length
+}
+
 // recordOverwrite adds k to the overwrites of each of entries that it overlaps.
 func recordOverwrite(entries []*Entry, k key) {
 	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, IsZeroing: block.Operation(k.operation) != block.Write}
 	for _, e := range entries {
-		if k.identity == 0 && e.offset < k.offset+k.length && k.offset < e.offset+e.length {
+		if k.isOverwriteOf(e) {
 			e.overwrites = append(e.overwrites[max(0, len(e.overwrites)+1-maxOverwriteCount):], overwrite)
 		}
 	}
@@ -156,18 +162,27 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 	var entry *Entry
 	if k.identity == 0 || request.Flags&block.Resubmitted != 0 {
 		isOriginal := func(e *Entry) bool {
-			return e.key == k && e.connection != connection && (e.connection == nil || !e.connection.IsOpen())
+			return e.key == k && !e.isAnswered && e.connection != connection && (e.connection == nil || !e.connection.IsOpen())
 		}
 		if index := slices.IndexFunc(t.entries, isOriginal); index >= 0 {
 			entry = t.entries[index]
 		}
 	}
-	t.entries = slices.DeleteFunc(t.entries, func(e *Entry) bool {
+	retained := t.entries[:0]
+	for _, e := range t.entries {
+		if e == entry {
+			continue
+		}
+		e.isAnswered = e.isAnswered || e.connection == connection && e.tag == request.Tag && !e.isPending()
 		isReplaced := entry == nil && k.identity != 0 && e.key == k
 		isExpired := e.identity == 0 && t.completionCount-e.completionIndex > maxUnreadReplyCount
-		isTagReused := e.connection == connection && e.tag == request.Tag
-		return e != entry && (isReplaced || isExpired || isTagReused) && t.freeEntry(e)
-	})
+		// Open derives Entry.overwrites from the slots, so an answered entry outlasts those that it has overwritten.
+		isUnused := e.isAnswered && !slices.ContainsFunc(retained, e.isOverwriteOf)
+		if !isReplaced && !isExpired && !isUnused || !t.freeEntry(e) {
+			retained = append(retained, e)
+		}
+	}
+	t.entries = retained
 	if entry == nil {
 		s, err := t.allocateSlot()
 		if err != nil {
@@ -175,8 +190,8 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 		}
 		s.key, s.progress = k, client.Progress{}
 		entry = &Entry{slot: s}
-		t.entries = append(t.entries, entry)
 	}
+	t.entries = append(t.entries, entry)
 	overwrites = slices.Clone(entry.overwrites)
 	recordOverwrite(t.entries, k)
 	t.lastSequence++

@@ -76,3 +76,36 @@ func TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition(t *testing.T) {
 		}
 	}
 }
+
+// After the restart, a new write equals the first. It must be allowed to replace the second, whose tag was reused.
+func TestOverwriteWhoseReplyWasReadSurvivesARestart(t *testing.T) {
+	path, connection := filepath.Join(t.TempDir(), "table"), &Connection{}
+	table, err := Open(path)
+	require.NoError(t, err)
+	for _, request := range []*block.Request{newWrite(1, 0, "data"), newWrite(2, 0, "edit"), newWrite(2, 8, "next")} {
+		addAndComplete(t, table, connection, request)
+	}
+	table.Close()
+	table, err = Open(path)
+	require.NoError(t, err)
+	defer table.Close()
+	entry, overwrites, err := table.Add(connection, newWrite(1, 0, "data"))
+	require.NoError(t, err)
+	table.Complete(entry)
+	if expected := newKey(newWrite(2, 0, "edit")).checksum; len(overwrites) != 1 || overwrites[0].Checksum != expected {
+		t.Errorf("the overwrites are %+v; expected one with checksum %d", overwrites, expected)
+	}
+}
+
+func TestAnsweredEntryEndsWithThoseThatItHasOverwritten(t *testing.T) {
+	table, err := Open(filepath.Join(t.TempDir(), "table"))
+	require.NoError(t, err)
+	defer table.Close()
+	connection := &Connection{}
+	for _, request := range []*block.Request{newWrite(1, 0, "data"), newWrite(2, 0, "edit"), newWrite(2, 8, "next"), newWrite(1, 16, "last")} {
+		addAndComplete(t, table, connection, request)
+	}
+	if len(table.entries) != 2 {
+		t.Errorf("the table has %d entries; expected the last 2", len(table.entries))
+	}
+}
