@@ -59,5 +59,5 @@ Another host's write of the very bytes of the guest's later one is not seen; the
 
 The attachment's record now says that a table exists, and a guest whose table is missing is refused. The tests are in `test/agent/resend_overlap_test.go`.
 
-That version gave a false `EIO` once, under the race detector on a busy machine; 72 repetitions did not reproduce it. Reading found a cause, which a unit test confirms: the next agent derives an entry's later modifications from the slots,
+That version gave a false `EIO` once, under the race detector on a busy machine. Reading found a cause, which a unit test confirms, although that run was not reproduced: the next agent derives an entry's later modifications from the slots,
 but B's slot was freed when the guest reused its tag. A new write of A then matched the first A, and found B's data unexplained. An answered entry now keeps its slot until those that it has overwritten are gone.
