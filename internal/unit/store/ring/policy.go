@@ -17,11 +17,8 @@ const (
 	slotsPerLiveBlock = 3
 	// slotsPerSweptRegion more slots make the sweeps of a sparse working set rare, for each writes two pages per region.
 	slotsPerSweptRegion = 12
-	// A log of up to smallLogRatio times the stored data may take smallLogShare of the free space, and a longer one half.
-	// A log no longer than its working set destages a quarter of all writes, which saturates a disk.
-	smallLogRatio, smallLogShare = 2, 0.8
-	// mappedLogRatio bounds the size of a log on tmpfs over the stored data. With the table, a store then takes under 1.25 times its data.
-	mappedLogRatio = 0.19
+	// fullDiskLogRatio is the size of the log over the stored data on a nearly full disk. With the table, a store then takes under 1.25 times its data.
+	fullDiskLogRatio = 0.19
 
 	// maintenanceInterval is the longest time for which no checkpoint calls a flushed frame durable.
 	maintenanceInterval = time.Second
@@ -53,15 +50,15 @@ type sizeRange struct {
 	mayRelocate bool
 }
 
-// computeSizeRange lets the log absorb the overwrites of its working set, but leaves some of the free space to others.
+// computeSizeRange lets the log absorb the overwrites of its working set, but leaves half of the free space to others.
 func (d logDemand) computeSizeRange() sizeRange {
 	if d.isIdle {
 		return sizeRange{lower: minSegmentCount, upper: minSegmentCount}
 	}
 	freeSpace, storedData := float64(d.freeSpace), float64(d.storedData)
-	limit := min(max(freeSpace/2, min(smallLogRatio*storedData, smallLogShare*freeSpace)), float64(d.capacity))
+	limit := min(max(freeSpace/2, min(fullDiskLogRatio*storedData, 0.8*freeSpace)), float64(d.capacity))
 	if d.isMapped { // The free space of tmpfs is not free memory.
-		limit = min(limit, max(mappedLogRatio*storedData, mappedSegmentCount*segmentStride))
+		limit = min(limit, max(fullDiskLogRatio*storedData, mappedSegmentCount*segmentStride))
 	}
 	if d.logRatio > 0 {
 		limit = min(limit, d.logRatio*storedData)
