@@ -207,3 +207,44 @@ Non-temporal stores made no difference to 4 KiB writes. A log of four times the 
 
 The promise checker ran one pair of 2 GiB with skewed 4 KiB writes for 200 s. It relocated 292,000 blocks through 35 power losses, 14 rolled-back disks and 28 kills.
 A build with a log of 40 MiB that relocates more readily moved 758,000 more through 119 faults, among them full disks, old disks and flipped bits. No promise failed. Without rule 5f, that build gave 724 violations in 30 s.
+
+## In the space of 0.3.0, the ring fails its gate
+
+The criterion was fixed beforehand: in each case, the medians of the sync p99 and of the saved rate over three alternating runs are no worse than those of 0.3.0. **It is not met, so the ring stays opt-in.**
+
+The command is the one above, with `warmup_s=10` and `duration_s=12`, on two fresh VMs of the same kind. For `curlew-unit`, `unit_space_ratio` was 3.17, which 0.3.0 had just used on the unlimited disk.
+0.3.0 has no cold data, so `log` in the ring's build stands for it in `curlew-unit-full`. No finished run had a violation.
+
+| VM 7. fio: 1.4-2.3 GB/s, 91,000-117,000 random writes/s | Space used | Thousand saved/s | Sync p50, ms | p99, ms | Steal, cores |
+|---|---|---|---|---|---|
+| `curlew-unit` at 94,000/s: 0.3.0 | 3.17 | 94, 94, 94 | 5.7, 6.5, 5.7 | 48, 58, 62 | 0, 0.1, 0 |
+| Ring | 2.04 | 88, 86, 53 | 35, 67, 201 | 9,127, 12,214, 7,181 | 0, 0, 5.7 |
+| `curlew-unit-full`: `log` | 1.29 | 103, 94, 99 | 11, 5.9, 3,355 | 9,798, 120, 16,375 | 0, 0, 4.0 |
+| Ring | 1.19 | 94, 100, 73 | 4.7, 29, 294 | 11.7, 13,422, 14,630 | 0.1, 0, 4.5 |
+
+A rate above 94,000 is a backlog of the warm-up being worked off.
+
+- **`curlew-unit` is bound by destaging.** The log takes half of the free space, which is only the size of the working set. A quarter of the writes is destaged, and the disk gets 54,000 writes a second and 1.3 GB/s in all, against 9,000 and 1.05 GB/s from 0.3.0.
+  That is all it has, by the model above. In the first run, one replica's writers waited for destaging for 35-50% of each second, with commits of 2 ms.
+- **`curlew-unit-full` is decided by the disk's slow state.** The ring's two bad runs began with commits of 22-45 ms, while the prefill passed the tail. It then has too little headroom to work off the backlog.
+
+So we let a log of up to twice the data take four fifths of the free space (the commit "Let a log of up to twice the data take four fifths of the free space", since reverted):
+
+| VM 8. fio: 1.2-1.8 GB/s, 70,000-93,000 random writes/s | Space used | Thousand saved/s | Sync p50, ms | p99, ms | Steal, cores |
+|---|---|---|---|---|---|
+| `curlew-unit` at 94,000/s: 0.3.0 | 3.17 | 94, 94, 94 | 8.8, 6.6, 6.4 | 336, 58, 56 | 0.8, 0.1, 0 |
+| Ring | 2.64 | 76, 75, 77 | 153, 78, 126 | 14,093, 3,825, 5,704 | 5.6, 6.0, 6.2 |
+| `curlew-unit-wide`: 0.3.0 | 8.6, 11.2 | 5, 13 | 17,985, 11,543 | 26,307, 24,159 | 0.1, 0.6 |
+
+Its own gain is that 18-19% of the writes are destaged instead of 25%, and that the write amplification falls from 1.33 to 1.24. Two runs held the rate for some seconds, with commits of 1.2-1.9 ms and no wait for slots.
+Then commits took 4-9 ms, and the steal was high. We guessed that the size alone was the cause; it is not.
+
+What these runs do not show:
+
+- **The ring always ran second,** after fio and the other engine had written some 30 GB. If the slow state depends on the bytes written, that order is against it.
+- On VM 8, steal was high in each of the ring's runs and in none of 0.3.0's. The host may pay for the many small requests with the VM's processors; we cannot see it.
+- The ring never used all of the space that it was compared with, and 0.3.0 cannot be given a limit.
+- The ring's three runs of `curlew-unit-wide` were cut off by our time limit after 80-100 s, as was one of 0.3.0's, so they gave no figure.
+
+The ring's weak point is the number of random requests: 4-6 times that of `log`. A shorter tail latency on a fast disk does not make up for that on a slow one.
+Untried: relocation in a log that cannot double, which halved the requests on VM 4, and destaging all live blocks of a region together.
