@@ -5,6 +5,7 @@ Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what 
 | Feature | Switch | Decision |
 |---|---|---|
 | Ring engine | `store_engine = "ring"`; in tests `FENCEFS_TEST_STORE_ENGINE=ring` | [ring-engine](decisions/ring-engine.md), [ring-speed](decisions/ring-speed.md) |
+| Snapshots and clones | `FENCEFS_SNAPSHOTS=1` on every server | [snapshot-metadata](decisions/snapshot-metadata.md), [layer-engine](decisions/layer-engine.md) |
 
 Pass `-count=1` to `go test` after a change of these variables.
 
@@ -15,7 +16,8 @@ It is on ([decision](decisions/wait-for-writers.md)).
 1. A host keeps its record of the saved writes on a third-party unit only in memory, so the restart of an agent during the outage of the target needs the operator. That record is a sample; a checksum of each whole write would need a new form of PRESENT_SAVED_WRITES. The stamp after each write through the server is not timed, and verifies the whole disk identity each time.
 2. `test/simulation` has its own unit manager, which does not wait.
 3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return. So does each write through the server to a unit without a mirror in sync, whose counter `FinishWrite` could carry. Neither is measured.
-4. A restore asks no host, so it accepts a rebooted sole replica on an old disk. It could refuse that replica without a new flag, as `explainRisk` does for a silent peer, or collect the hosts' receipts before it switches the history.
+4. `RunFileWrite` and `WithLoggedFlushes` overlap, and should be one function. The operator of `PromisesAcrossRestarts` trusts the disk for any host, so that test cannot see a wait that never ends.
+5. A restore asks no host, so it accepts a rebooted sole replica on an old disk. It could refuse that replica without a new flag, as `explainRisk` does for a silent peer, or collect the hosts' receipts before it switches the history.
 
 ## The archive
 
@@ -37,7 +39,7 @@ It is on ([decision](decisions/metadata-archive.md)).
 | Restart time, extent counts, sequential reads | [Measured](../docs/performance.md#sizing-the-ring) on a busy machine. Repeat them on a quiet one. Random first writes fragment the home files |
 | CPU, also for 512-byte writes; tmpfs | Not measured |
 
-No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test in CI has a log above about 200 MiB. `unit convert` does not yet know layers.
+No ring test covers a partly resynchronized empty peer as a source of repairs, and no cluster test in CI has a log above about 200 MiB.
 The ring and the `log` engine each have their own non-temporal copy and block helpers.
 
 ## Record replication
@@ -51,9 +53,13 @@ It is on for every ring pair ([decision](decisions/record-replication.md)).
 
 ## The agent
 
-The non-test code of `internal/agent` has about 7,000 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 618, the table of resent writes 287 and the log of stalls 136; all three are new.
-Two losses are open. A qcow2 source's writes since the destination's activation are known only to its agent; [a log entry](decisions/mirror-onto-its-source.md#what-a-second-model-tester-found) would record them. A placed managed save needs [a file time or a watch](decisions/saved-memory.md#the-last-four-cases).
-The guard's last design has been tried only by its author, and only with QEMU 7.2.
+The non-test code of `internal/agent` has about 7,200 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 618, the table of resent writes 287 and the log of stalls 136; all three are new.
+The guard has run only with QEMU 7.2, and the recall and log entry that it adds to a qcow2 switchover are not timed.
+Only its author has tested `watch-saves`, and not under systemd, AppArmor, SELinux or `virtqemud`, with saves on NFS, or with a kill. It reads the file and libvirt's job just after each event, which is its one known loss.
+
+## The host's speed
+
+`client` is split into `session`, `writeback` and `layout`; the effect on speed is not measured. Speed work has not begun, because [losses](../docs/known-issues.md#lost-data-and-wrong-answers) are open.
 
 ## The layer engine
 
