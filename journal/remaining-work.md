@@ -76,11 +76,11 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 
 1. [Moves](decisions/layered-relocation.md) refuse an image that has clones, and the flattening of a clone with snapshots on its template's units.
    An unreadable block stops an image's move, instead of being left for last. Frozen layers are copied inside the guest's pause. The source's rows are erased by a sweep of the whole unit for each layer, while the image's snapshots wait.
-   Every restore forgets the copies of a spread snapshot. No move was timed, or tested with a full disk. No conversion with layers was tested with a fault.
+   Every restore forgets the copies of a spread snapshot. No move was timed. No conversion with layers was tested with a fault.
 2. A [restore](decisions/snapshot-restore.md) from a backup does not follow a later relocation or flatten, and frees later snapshots and clones instead of recovering them. Only its author has tested it.
    Untested: such a restore when the units were lost inside a rollback, a move or a removal. A new head whose nearest ancestor on an old disk is half removed would stay blocked. `check --deep` fails after 50 s, and is not timed.
-3. No test reaches the check of a replica's release. `test/cluster` has only images of 16 MiB, so each of its cleanups and rollbacks takes one step.
-4. Not measured: a guest's pause, 4,000 snapshots beside the main job, and the rollback and cleanup of a large image.
+3. No test reaches the check of a replica's release. The random runs of `test/cluster` have no spread, no resize and no image above 16 MiB; only scripts do.
+4. Not measured on a quiet machine: a guest's pause, 4,000 snapshots beside the main job (`snapshot_images` of `fencefs bench`), and the rollback and cleanup of a large image.
 5. Every deletion copies home all of an image's extents again, and searches them for zeros, even where the layer has no page. A later deletion restarts that pass.
 6. An operation on a sole archive member that is down waits 15 s before it fails.
 
@@ -89,7 +89,7 @@ They are off without `FENCEFS_SNAPSHOTS=1`; see [snapshot-metadata](decisions/sn
 See [snapshot-differences](decisions/snapshot-differences.md).
 
 1. `image du` counts no map pages, and reads the whole layer table of each unit. No command shows what the deletion of a snapshot would free.
-2. Not tested: a booted guest; a snapshot over vhost-user or a socket of `agent attach`; an old image with `@` in its name; a killed `import-diff`.
+2. Not tested: a booted guest; an old image with `@` in its name; a killed `import-diff`; a reader of a snapshot on an NBD socket of `agent attach`.
 3. A difference sends one command for each extent, and for each run of a new extent, one at a time. It is not measured on a large, fragmented image.
 4. `--all` groups only guests with a `-uuid`, and a guest with more than 16 disks fails. An NBD client of a snapshot needs a leader to reconnect.
 5. Plain I/O through the new dispatch is not timed. It gained one comparison for each command, and two loads for each flush.

@@ -46,7 +46,7 @@ It found no lost write and no wrong content. Its tests are `test/cluster/snapsho
 
 | Tried | Result |
 |---|---|
-| 1,280 runs of `TestSnapshotSeeds`, on mirrored units under every fault | One bug: a relocation did not mark the copies of a layer's differences, so the landing checker took them for late writes. Two errors of the test itself: it deleted a snapshot twice, and compared mirrors across a checkpoint |
+| 1,330 runs of `TestSnapshotSeeds`, on mirrored units under every fault | One bug: a relocation did not mark the copies of a layer's differences, so the landing checker took them for late writes. Two errors of the test itself: it deleted a snapshot twice, and compared mirrors across a checkpoint |
 | Removing the recall, the common commit of a group, the zeroing of a rollback, or the journal's write before a flush | The first seed notices each of the first three, and the sixth names the last as lost data |
 | Each pair of snapshot, clone, rollback and deletion on one snapshot, at eight offsets; crashes in the rollback and cleanup of 1,200 extents, and in a spread | Right bytes, and no layer or space left |
 | Ten runs of `fencefs bench --workload random-faults --random-faults 1.5` with four snapshots of each of 16 images: 40 s, both engines, all three interfaces, ext4 | No violation |
