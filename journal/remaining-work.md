@@ -53,7 +53,7 @@ It is on for every ring pair ([decision](decisions/record-replication.md)).
 
 ## The agent
 
-The non-test code of `internal/agent` has about 7,200 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 618, the table of resent writes 287 and the log of stalls 136; all three are new.
+The non-test code of `internal/agent` has about 7,300 lines, and was meant to fall below the 5,733 of 0.3.0. The block-job guard has 618, the table of resent writes 287 and the log of stalls 136; all three are new.
 The guard has run only with QEMU 7.2, and the recall and log entry that it adds to a qcow2 switchover are not timed.
 Only its author has tested `watch-saves`, and not under systemd, AppArmor, SELinux or `virtqemud`, with saves on NFS, or with a kill. It reads the file and libvirt's job just after each event, which is its one known loss.
 
