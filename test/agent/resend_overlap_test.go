@@ -108,6 +108,25 @@ func TestResentWriteKeepsALaterWriteThatRestoresTheGuestsEarlierData(t *testing.
 	other.requirePattern(t, earlier)
 }
 
+// The guest takes a lock, releases it and takes it again, and then another host releases it.
+func TestResentWriteIsNotTakenForAnEarlierEqualOne(t *testing.T) {
+	for name, cookies := range map[string][3]uint64{"reused cookie": {2, 2, 2}, "distinct cookies": {2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithSharedImage(t)
+			agent, other := cluster.Agents[0], requireExport(t, cluster.Agents[1])
+			release, resent := taggedWrite{cookies[1], 0, 512, 1}, taggedWrite{cookies[2], 0, 512, 2}
+			requireExport(t, agent).requireWrites(t, taggedWrite{1, 0, 512, 3}, taggedWrite{cookies[0], 0, 512, 2}, release, resent)
+			agent.Kill()
+			cluster.StartNode(agent)
+			other.requireWrites(t, release)
+			if errno := requireExport(t, agent).exchangeWrite(t, resent); errno != syscall.EIO {
+				t.Errorf("the repeated write has errno %d, expected EIO", errno)
+			}
+			other.requirePattern(t, release)
+		})
+	}
+}
+
 func TestGuestOfASharedImageIsRefusedWithoutItsModificationTable(t *testing.T) {
 	cluster := startClusterWithSharedImage(t)
 	agent := cluster.Agents[0]

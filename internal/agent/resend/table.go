@@ -33,8 +33,11 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type key struct {
 	offset, length int64
 	// identity is block.Request.Identity. If that is 0, checksum covers the data.
-	identity            uint64
-	checksum, operation uint32
+	identity  uint64
+	checksum  uint32
+	operation block.Operation
+	// isAnswered means that the guest has reused the tag, so it has read the reply. No request has such a key.
+	isAnswered bool
 }
 
 // slot is the format of the file, in the host's byte order. A later release must read it, because guests outlive upgrades.
@@ -58,7 +61,6 @@ type Entry struct {
 	tag             uint64
 	pendingCount    int // The original and its repetitions.
 	completionIndex uint64
-	isAnswered      bool // The guest has reused its tag, so it has read the reply.
 	// overwrites are the guest's modifications of its range since, newest last.
 	overwrites []client.Mutation
 }
@@ -126,7 +128,7 @@ func (t *Table) unmapIfUnused() {
 func (e *Entry) isPending() bool { return e.pendingCount > 0 }
 
 func newKey(request *block.Request) key {
-	k := key{offset: request.Offset, length: request.Length, identity: request.Identity, operation: uint32(request.Operation)}
+	k := key{offset: request.Offset, length: request.Length, identity: request.Identity, operation: request.Operation}
 	if k.identity == 0 {
 		for _, buffer := range request.Buffers {
 			k.checksum = crc32.Update(k.checksum, castagnoliTable, buffer)
@@ -142,7 +144,7 @@ func (k key) isOverwriteOf(e *Entry) bool {
 
 // recordOverwrite adds k to the overwrites of each of entries that it overlaps.
 func recordOverwrite(entries []*Entry, k key) {
-	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, IsZeroing: block.Operation(k.operation) != block.Write}
+	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, IsZeroing: k.operation != block.Write}
 	for _, e := range entries {
 		if k.isOverwriteOf(e) {
 			e.overwrites = append(e.overwrites[max(0, len(e.overwrites)+1-maxOverwriteCount):], overwrite)
@@ -161,11 +163,11 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 	}
 	var entry *Entry
 	if k.identity == 0 || request.Flags&block.Resubmitted != 0 {
-		isOriginal := func(e *Entry) bool {
-			return e.key == k && !e.isAnswered && e.connection != connection && (e.connection == nil || !e.connection.IsOpen())
-		}
-		if index := slices.IndexFunc(t.entries, isOriginal); index >= 0 {
-			entry = t.entries[index]
+		// The newest match counts, because the overwrites of an older one may precede the original.
+		for _, e := range t.entries {
+			if e.key == k && e.connection != connection && (e.connection == nil || !e.connection.IsOpen()) {
+				entry = e
+			}
 		}
 	}
 	retained := t.entries[:0]

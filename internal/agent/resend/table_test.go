@@ -46,6 +46,7 @@ func TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition(t *testing.T) {
 		"resent a second time":    {requests{original}, requests{original, original}, false},
 		"other data":              {requests{original}, requests{newWrite(1, 0, "edit")}, false},
 		"reused tag":              {requests{original, newWrite(1, 8, "data")}, requests{original}, false},
+		"answered overwrite":      {requests{newWrite(2, 0, "edit"), original, newWrite(1, 8, "data")}, requests{original}, false},
 		"overwritten":             {requests{original, newWrite(2, 0, "edit")}, requests{original}, true},
 		"sent twice":              {requests{original, newWrite(2, 0, "data")}, requests{original, newWrite(2, 0, "data")}, true},
 		"expired":                 {expiring, requests{original}, false},

@@ -61,3 +61,6 @@ The attachment's record now says that a table exists, and a guest whose table is
 
 That version gave a false `EIO` once, under the race detector on a busy machine. Reading found a cause, which a unit test confirms, although that run was not reproduced: the next agent derives an entry's later modifications from the slots,
 but B's slot was freed when the guest reused its tag. A new write of A then matched the first A, and found B's data unexplained. An answered entry now keeps its slot until those that it has overwritten are gone.
+
+A model tester then found a loss. A guest writes A, B and A, another host writes B, and the guest resends the second A. It matched the first A, whose later modifications include B, and so replaced the other host's write.
+The newest equal entry now matches (`TestResentWriteIsNotTakenForAnEarlierEqualOne`). The slot also records that its entry was answered, because the next agent took a kept one for a possible original.
