@@ -15,7 +15,7 @@ import (
 )
 
 func mountExt4(t *testing.T) (mountPoint string) {
-	if os.Geteuid() != 0 {
+	if os.Geteuid() != 0 && os.Getenv("CI") != "true" {
 		t.Skip("a loop device needs root")
 	}
 	const script = `truncate -s 256M "$0"; mkfs.ext4 -q -m0 -b4096 "$0"; mount -o loop "$0" "$1"`
