@@ -31,7 +31,7 @@ It is on ([decision](decisions/metadata-archive.md)).
 
 | Condition for the default | State |
 |---|---|
-| No slower than `log` through a pair | On disks, not met: in the space that 0.3.0 takes, destaging saturates the disk at 94,000 writes/s, and the p99 is seconds against 60 ms. `curlew-unit-full` misses narrowly, and `curlew-unit-wide` has no comparison yet. On tmpfs, not met: 2-3 µs more per write, and twice the p99 of `curlew-peak`. [ring-speed](decisions/ring-speed.md) has the figures and the misses. In CI only the tests of package `ring` reach relocation, which needs a full log of 256 MiB |
+| No slower than `log` through a pair | On disks, not met: on a file system of the size that 0.3.0 takes, destaging saturates the disk at 94,000 writes/s, and the p99 is seconds against 60 ms. With the same space used, on a faster VM, it is 11 ms against 50. `curlew-unit-full` misses narrowly, and `curlew-unit-wide` has no comparison yet. On tmpfs, not met: 2-3 µs more per write, and twice the p99 of `curlew-peak`. [ring-speed](decisions/ring-speed.md) has the figures and the misses. In CI only the tests of package `ring` reach relocation, which needs a full log of 256 MiB |
 | CI with the ring as the default | Every suite has passed with it once, the race detector, `test/migration` and `test/interop` included |
 | 50 random fault runs | 49 were clean, at 30 s each and before the last fixes. The other met an error of the checker, which is fixed |
 | The promise checker on ext4 and XFS | Clean with record replication and relocation: 8 runs of 60-200 s with 358 faults |

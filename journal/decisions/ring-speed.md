@@ -243,8 +243,20 @@ What these runs do not show:
 
 - **The ring always ran second,** after fio and the other engine had written some 30 GB. If the slow state depends on the bytes written, that order is against it.
 - On VM 8, steal was high in each of the ring's runs and in none of 0.3.0's. The host may pay for the many small requests with the VM's processors; we cannot see it.
-- The ring never used all of the space that it was compared with, and 0.3.0 cannot be given a limit.
+- In these runs the ring never used all of the space that it was compared with, and 0.3.0 cannot be given a limit.
 - The ring's three runs of `curlew-unit-wide` were cut off by our time limit after 80-100 s, as was one of 0.3.0's, so they gave no figure.
 
 The ring's weak point is the number of random requests: 4-6 times that of `log`. A shorter tail latency on a fast disk does not make up for that on a slow one.
 Untried: relocation in a log that cannot double, which halved the requests on VM 4, and destaging all live blocks of a region together.
+
+### With the same space used, on a fast disk, it wins
+
+A third VM ran the ring first, unchanged, with `unit_space_ratio=5.3`, so that it used as much as 0.3.0. This is a change of the benchmark after the result above, not a gain.
+
+| VM 9. fio: 2.6 GB/s, 118,000 random writes/s | Space used | Thousand saved/s | Sync p50, ms | p99, ms | Steal, cores |
+|---|---|---|---|---|---|
+| `curlew-unit` at 94,000/s: 0.3.0 | 3.17 | 94, 94, 94 | 6.5, 5.8, 6.0 | 73, 47, 50 | 0, 0, 0 |
+| Ring | 3.03 | 94, 94, 94 | 4.6, 4.0, 4.0 | 12.1, 10.0, 11.0 | 0.2, 0, 0 |
+
+It destaged 16% of the writes, in 42,000 write requests a second, and no writer waited for it. The size, the order, the VM and one fio run instead of three all differ from VM 8, so this does not say which of them matters.
+No slow state came in some 140 GB of writes, so the bytes written do not cause it by themselves.
