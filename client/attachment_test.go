@@ -62,7 +62,7 @@ func newAgentConfig(t *testing.T, hasEnded *atomic.Bool) client.Config {
 }
 
 func listRevocations(cluster *testcluster.Cluster, image string) []admin.Event {
-	return slices.DeleteFunc(testcluster.CallAdmin(cluster, admin.ListEvents, admin.Empty{}), func(event admin.Event) bool {
+	return slices.DeleteFunc(testcluster.CallAdmin(cluster, admin.ListEvents, admin.ListEventsRequest{}), func(event admin.Event) bool {
 		return event.Kind != "revocation" || event.Subject != image
 	})
 }

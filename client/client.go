@@ -39,7 +39,6 @@ type Client struct {
 	modifiedRanges sync.Map // An *extentio.Map by base.FileID, which the mutex of that inode guards.
 
 	hasStarted       atomic.Bool // Every File of an earlier process's retention logs exists.
-	presenter        savedWritesPresenter
 	counters         counters
 	replayFailureLog rate.Sometimes
 	runningCallCount atomic.Int32 // Calls whose run has not returned.
@@ -49,6 +48,8 @@ type Client struct {
 	inodes           map[base.FileID]*inode
 	isClosing        bool
 	cancelledChanges []<-chan struct{} // Each is closed once its change of the namespace is answered. It is copied on write.
+
+	pendingIO pendingIO
 }
 
 // Statistics are cumulative counters of one Client.
@@ -83,7 +84,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	c.sessions = session.NewManager(c.lifetime, session.Config{
-		Instance: config.Instance, DisableDirectIO: config.DisableDirectIO, DialUnit: config.DialUnit, Logger: config.Logger,
+		Instance: config.Instance, DialUnit: config.DialUnit, Logger: config.Logger,
 	})
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(translateError(err), c.stop())
@@ -125,17 +126,16 @@ func (c *Client) start(ctx context.Context) (err error) {
 
 func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err error) {
 	c.connection, err = nfsclient.Dial(ctx, nfsclient.Config{
-		Servers:            c.config.Servers,
-		ObserveServers:     c.config.ObserveServers,
-		TLS:                c.config.TLS,
-		Dial:               c.config.DialServer,
-		Owner:              c.config.Instance,
-		Handler:            serverEvents{c},
-		Attachments:        serverEvents{c},
-		History:            history,
-		StoreHistory:       c.storeHistory,
-		PresentSavedWrites: c.startPresentingSavedWrites,
-		Logger:             c.config.Logger,
+		Servers:        c.config.Servers,
+		ObserveServers: c.config.ObserveServers,
+		TLS:            c.config.TLS,
+		Dial:           c.config.DialServer,
+		Owner:          c.config.Instance,
+		Handler:        serverEvents{c},
+		Attachments:    serverEvents{c},
+		History:        history,
+		StoreHistory:   c.storeHistory,
+		Logger:         c.config.Logger,
 	})
 	if err != nil {
 		return err
@@ -145,6 +145,7 @@ func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err 
 	}
 	c.background.Go(c.replaceRevokedEpochs)
 	c.background.Go(c.tickInodes)
+	c.background.Go(c.logOutOfIdleUnits)
 	return c.callServer(ctx, func(session *nfsclient.Session) error {
 		root, err := session.GetRoot(ctx)
 		c.root = root.File

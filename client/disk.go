@@ -9,10 +9,16 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
-// DiskProperties determine how a file appears to a guest. They never change.
+// Limits are the rates that `fencefs image limit` has set. The client does not enforce them: a program that serves guests does.
+type Limits = base.Limits
+
+// DiskProperties determine how a file appears to a guest. Only Limits ever change.
 type DiskProperties struct {
 	// HasHashedSerial means that the serial number of a long name ends with a hash of it. It is false before cluster version 7.
 	HasHashedSerial bool
+	// SectorSize is the logical block size for a guest. 0 means 512.
+	SectorSize uint32
+	Limits     Limits
 }
 
 // FetchDiskProperties asks the servers for the DiskProperties of the file.
@@ -22,7 +28,15 @@ func (f *File) FetchDiskProperties(ctx context.Context) (DiskProperties, error) 
 		result, err = session.Companion.GetDisk(ctx, session.ClientID, f.inode.id)
 		return err
 	})
-	return DiskProperties{HasHashedSerial: result.HasHashedSerial}, newPathError("fetch disk properties", f.name, err)
+	properties := DiskProperties{HasHashedSerial: result.HasHashedSerial, SectorSize: result.SectorSize}
+	var settings []base.LimitSetting
+	for _, setting := range result.Limits {
+		settings = append(settings, base.LimitSetting(setting))
+	}
+	if err == nil {
+		properties.Limits, err = Limits{}.ApplySettings(settings)
+	}
+	return properties, newPathError("fetch disk properties", f.name, err)
 }
 
 type (

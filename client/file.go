@@ -65,6 +65,7 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 		return nil, newPathError("open", name, err)
 	}
 	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
+	loggedIn := file.startLogins()
 	err = file.openAndAttach(ctx, attributes.Size, options)
 	if err == nil && options.RequireHandoff {
 		err = file.awaitHandoff(ctx)
@@ -78,6 +79,7 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 		}
 		return nil, err
 	}
+	file.waitForLogins(ctx, loggedIn)
 	file.recordOpen()
 	return file, nil
 }

@@ -249,7 +249,10 @@ func (s serverEvents) GetUsage(ctx context.Context, id base.FileID, owner string
 	return s.client.getUsage(ctx, id, owner)
 }
 
-func (s serverEvents) HandleResize(id base.FileID, owner string) {
+func (s serverEvents) HandleChange(id base.FileID, owner string) {
+	if notify := s.client.config.OnFileChange; notify != nil {
+		notify(uint64(id))
+	}
 	if observer := s.client.findOpenFile(id, owner).getObserver(); observer != nil {
 		observer.HandleResize()
 	}

@@ -63,14 +63,15 @@ type inode struct {
 	deallocationDone chan struct{} // Closed once the latest deferred ranges are freed. It may be nil.
 
 	// Layouts and sessions, all of which belong to epoch.
-	epoch        *session.Epoch
-	links        session.Links
-	cache        layout.Cache
-	discards     layout.DiscardPolicy
-	recalls      []nfsclient.Recall
-	holder       *File         // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
-	unnamedGrant *unnamedGrant // Nil once any layout stateid has been seen.
-	rollback     rollbackDetector
+	epoch         *session.Epoch
+	links         session.Links
+	expectedUnits []base.UnitID // Those of the file at its latest open for writing.
+	cache         layout.Cache
+	discards      layout.DiscardPolicy
+	recalls       []nfsclient.Recall
+	holder        *File         // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
+	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
+	rollback      rollbackDetector
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
 

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+
+	"github.com/fencefs/fencefs/internal/cpucache"
 )
 
 var (
@@ -30,12 +32,24 @@ func (f *File) Size() int64 {
 // instead. The commands of one call share a socket write.
 func (f *File) Submit(requests ...*Request) {
 	n := f.inode
+	cpucache.PrefetchObject(n)
 	n.mutex.Lock()
+	n.prefetchWorkingSet()
 	for _, request := range requests {
 		request.initialize(f)
 		f.queueRequest(request)
 	}
 	n.advanceAndUnlock()
+}
+
+// prefetchWorkingSet overlaps the cache misses of the next request. The search of a large extent map would use few of its lines.
+func (n *inode) prefetchWorkingSet() {
+	const maxExtentCount = 16
+	n.log.Prefetch()
+	n.links.Prefetch()
+	cpucache.PrefetchSlice(n.cache.Extents[:min(len(n.cache.Extents), maxExtentCount)])
+	cpucache.PrefetchSlice(n.files)
+	cpucache.PrefetchSlice(n.writers)
 }
 
 func (f *File) queueRequest(request *Request) {

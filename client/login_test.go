@@ -53,8 +53,7 @@ func TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed(t *testing.T) {
 		host, tap := &testHost{t: t, cluster: cluster, name: newName("host")}, &commandTap{}
 		logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 		manager := session.NewManager(t.Context(), session.Config{
-			DisableDirectIO: true, // It does not log in by itself.
-			Logger:          logger,
+			Logger: logger,
 			DialUnit: tap.wrapDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 				conn, err := host.dial(ctx, network, address)
 				return disguisedConn{conn}, err
@@ -73,7 +72,7 @@ func TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed(t *testing.T) {
 			earlier.Close()
 			<-earlier.Done()
 		}
-		tap.interceptNext(scsi.OpPersistentReserveOut, func(*iscsi.Header) { host.fence() })
+		tap.delayNext(scsi.OpPersistentReserveOut, host.fence)
 		_, err = manager.GetEpoch().GetUnitSession(1)
 		require.ErrorIs(t, err, companion.ERR_KEY_REVOKED)
 		require.Equal(t, manager.GetEpoch().IsRevoked(), true)

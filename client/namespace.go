@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io/fs"
 	"path"
@@ -121,10 +122,12 @@ func (c *Client) Create(ctx context.Context, name string, options CreateOptions)
 	if options.Size < 0 {
 		return newPathError("create", name, fmt.Errorf("size %d: %w", options.Size, ErrOutOfRange))
 	}
+	var verifier [8]byte
+	rand.Read(verifier[:])
 	return c.changeEntry(ctx, "create", name, func(session *nfsclient.Session, directory base.FileID, entry string) error {
 		switch {
 		case !options.Shared && directory == c.root:
-			return session.Companion.CreateImage(c.lifetime, session.ClientID, entry, uint64(options.Size), false)
+			return session.Companion.CreateImage(c.lifetime, session.ClientID, entry, uint64(options.Size), false, verifier)
 		case options.Shared:
 			return session.CreateFile(c.lifetime, directory, entry, base.FileOffset(options.Size))
 		}

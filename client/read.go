@@ -141,9 +141,11 @@ func (r *directRead) addCommands() (hasOverlap bool) {
 		r.sectorBuffer = make([]byte, sectors.Length())
 		data = r.sectorBuffer
 	}
-	r.commands.AddRead(n.cache.Extents, sectors.Start, data)
+	for start, size := 0, n.links.LimitTransferSize(len(data)); start < len(data); start += size {
+		r.commands.AddRead(n.cache.Extents, sectors.Start+base.FileOffset(start), data[start:min(start+size, len(data))])
+	}
 	n.client.counters.directReadBytes.Add(request.remaining.Length())
-	hasOverlap, mustSendHeld := n.log.PlanRead(sectors)
+	hasOverlap, mustSendHeld := n.log.PlanRead(sectors, n.links.HasWaitingCommands()) // An ordered read would follow all of them.
 	if mustSendHeld {
 		n.sendHeldRecords()
 	}

@@ -165,7 +165,7 @@ func TestExpiredClientResumes(t *testing.T) {
 	}
 	host.isolate()
 	testcluster.WaitUntil(t, "the silent host is fenced", func() bool {
-		events := testcluster.CallAdmin(cluster, admin.ListEvents, admin.Empty{})
+		events := testcluster.CallAdmin(cluster, admin.ListEvents, admin.ListEventsRequest{})
 		return slices.ContainsFunc(events, func(event admin.Event) bool { return event.Kind == "fence" && event.Subject == host.name })
 	})
 	host.reconnect()

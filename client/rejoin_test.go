@@ -64,7 +64,7 @@ func testReplacedProcessDoesNotFenceItsSuccessor(t *testing.T, cluster *testclus
 	replaced := startHost(t, cluster, client.Config{Instance: "service"})
 	successor := replaced.startSuccessor()
 	testcluster.WaitUntil(t, "the replaced process has tried to rejoin", func() bool {
-		for _, event := range testcluster.CallAdmin(cluster, admin.ListEvents, admin.Empty{}) {
+		for _, event := range testcluster.CallAdmin(cluster, admin.ListEvents, admin.ListEventsRequest{}) {
 			if strings.Contains(event.Cause, "second machine") && event.Subject == replaced.name {
 				return true
 			}

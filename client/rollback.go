@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
@@ -15,10 +16,9 @@ import (
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// A third-party unit issues no flush receipts, and the leader's stamp dates its disk only to the
-// second, or to the start of a server outage. So an inode keeps the checksums of its latest saved
-// writes there, presents them to the leader after a restart of the target, and reads
-// them back before it uses a new session (safety rule 13).
+// The stamps of a third-party unit expose an old disk, but not which files it has damaged, and an operator can trust it or
+// an upgrade can precede them. So an inode keeps the checksums of its latest saved writes
+// there, and reads them back before it uses a new session (safety rule 13).
 
 const (
 	// maxSavedWriteCount applies to each unit.
@@ -40,7 +40,7 @@ type savedWrite struct {
 func computeSectorChecksums(data []byte) []uint32 {
 	checksums := make([]uint32, 0, len(data)/base.SectorSize)
 	for sector := range slices.Chunk(data, base.SectorSize) {
-		checksums = append(checksums, base.ComputeSectorChecksum(sector))
+		checksums = append(checksums, crc32.ChecksumIEEE(sector))
 	}
 	return checksums
 }

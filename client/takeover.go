@@ -119,7 +119,7 @@ func (n *inode) retakeImage(file *File) error {
 // nor that their runs of discards still read as zeros.
 func (n *inode) invalidateRoles() {
 	n.holder = nil
-	n.retireSavedWrites()
+	n.rollback.writes = nil
 	for _, file := range n.files {
 		file.attachment.isCurrent, file.run = false, sequentialRun{}
 	}

@@ -21,6 +21,8 @@ type commandTap struct {
 	loginCount int
 	lastPortal string // Of the latest command.
 	intercept  func(*iscsi.Header)
+	// delay runs before the command that is being recorded is sent.
+	delay func()
 }
 
 // startTappedHost is startHost for a host whose commands pass through the returned tap.
@@ -57,6 +59,11 @@ func (t *commandTap) interceptNext(opcode scsi.Opcode, change func(*iscsi.Header
 	}
 }
 
+// delayNext holds the next command with opcode until action has returned. Pings pass meanwhile, so its session outlasts any action.
+func (t *commandTap) delayNext(opcode scsi.Opcode, action func()) {
+	t.interceptNext(opcode, func(*iscsi.Header) { t.delay = action })
+}
+
 func (t *commandTap) listCommands(opcode scsi.Opcode) []iscsi.Header {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -75,13 +82,15 @@ func (t *commandTap) getLastPortal() string {
 	return t.lastPortal
 }
 
-func (t *commandTap) recordCommand(header *iscsi.Header, portal string) {
+func (t *commandTap) recordCommand(header *iscsi.Header, portal string) (delay func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.intercept != nil {
 		t.intercept(header)
 	}
 	t.commands, t.lastPortal = append(t.commands, *header), portal
+	delay, t.delay = t.delay, nil
+	return delay
 }
 
 type tappedConn struct {
@@ -98,11 +107,16 @@ func (c *tappedConn) Write(data []byte) (int, error) {
 		if len(c.pending) < size {
 			break
 		}
+		var delay func()
 		if header.Opcode() == iscsi.OpCommand {
-			c.tap.recordCommand(header, c.RemoteAddr().String())
+			delay = c.tap.recordCommand(header, c.RemoteAddr().String())
 		}
-		_, err := c.Conn.Write(c.pending[:size])
-		if err != nil {
+		if delay != nil {
+			go func(pdu []byte) {
+				delay()
+				_, _ = c.Conn.Write(pdu) // The session's reader sees a broken connection.
+			}(slices.Clone(c.pending[:size]))
+		} else if _, err := c.Conn.Write(c.pending[:size]); err != nil {
 			return 0, err
 		}
 		c.pending = c.pending[size:]

@@ -131,3 +131,54 @@ func TestTargetReturnsWithoutAnOperatorWhileHostsOverwriteEachOther(t *testing.T
 		files[round%2].requireData(0, data)
 	}
 }
+
+func TestOldTargetIsRefusedAfterManyWritesThatChangeNothing(t *testing.T) {
+	f, unchanged, data := newTargetFixture(t, 1, client.Config{}), newRandomBytes(2, 2*mebibyte), newRandomBytes(3, blockSize)
+	oldDirectories := f.copyDisks()
+	f.file.save(0, data)
+	for offset := 2 * blockSize; offset < 200*blockSize; offset += 2 * blockSize {
+		f.file.save(int64(offset), unchanged[offset:][:blockSize])
+	}
+	f.requireRefusal(oldDirectories, data)
+}
+
+// A full target accepts a zeroing, but no stamp.
+func TestOldTargetNeedsTrustAfterAWriteThatNoStampCovers(t *testing.T) {
+	for name, config := range map[string]client.Config{"direct": {}, "through the server": {DisableDirectIO: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newTargetFixture(t, 1, config)
+			waitForPoolZeroing(t, f.cluster)
+			require.NoError(t, f.targets[0].Faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
+			oldDirectories := f.copyDisks()
+			require.NoError(t, f.cluster.Servers[0].Resume())
+			require.NoError(t, f.file.start(client.Request{Operation: client.OperationWriteZeroes, Length: blockSize})())
+			f.file.sync()
+			currentDirectories := f.restartTargets(oldDirectories)
+			f.cluster.WaitForWarning("(a server)")
+			f.restartTargets(currentDirectories)
+			testcluster.WaitUntil(t, "the operator has trusted the disk", func() bool {
+				_, err := admin.RecheckUnit.Call(t.Context(), f.cluster.Admin, admin.RecheckUnitRequest{Name: "san0", TrustsDisk: true})
+				return err == nil
+			})
+			f.file.requireData(0, make([]byte, blockSize))
+		})
+	}
+}
+
+func TestOldTargetIsRefusedAfterARestore(t *testing.T) {
+	f, data := newTargetFixture(t, 1, client.Config{}), newRandomBytes(3, blockSize)
+	waitForPoolZeroing(t, f.cluster)
+	server, target := f.cluster.Servers[0], f.targets[0]
+	oldDirectories, currentDirectory := f.copyDisks(), target.Settings.DataDirectory
+	f.file.save(0, data)
+	server.Kill()
+	require.NoError(t, server.Wipe())
+	target.Stop()
+	target.Settings.DataDirectory = oldDirectories[0]
+	target.Start()
+	f.cluster.RunCLI("server", "restore", "--config", server.ConfigPath, "--unit-url", "san0=iscsi://"+target.Settings.ISCSIAddress+"/"+unittest.TargetName+"/0")
+	f.cluster.StartNode(server)
+	f.cluster.WaitForWarning("lacks saved writes of hosts")
+	f.restartTargets([]string{currentDirectory})
+	f.host.openFile("vm").requireData(0, data)
+}

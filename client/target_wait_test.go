@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
@@ -108,15 +109,17 @@ func TestHostPresentsTheWritesOfALayoutThatEndedInTheOutage(t *testing.T) {
 	}
 }
 
-func TestReturnOfALayoutStampsItsTarget(t *testing.T) {
+func TestReturnOfALayoutLogsItsStamp(t *testing.T) {
 	s := startTargetScenario(t)
 	s.saveAfterCopy()
+	// A later stamp of the leader would expose the old disk without the host's.
+	require.NoError(t, s.target.Faults.SetFaults(t.Context(), control.Faults{IsDiskFull: true}))
 	require.NoError(t, errors.Join(s.cluster.Servers[0].Resume(), s.file.Close(newContext(t))))
 	s.cluster.Servers[0].Kill()
 	s.crash()
 	s.restartTarget(s.oldDirectory)
 	s.cluster.StartNode(s.cluster.Servers[0])
-	s.cluster.WaitForWarning("the target has the wrong disk")
+	s.cluster.WaitForWarning("lacks saved writes of hosts")
 	s.restartTarget(s.currentDirectory)
 	s.requireSavedData()
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -58,7 +57,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		if n.log.IsMediated() {
 			return n.startSaving(), false
 		}
-		sectors := getNextRecordRange(request, extent)
+		sectors := n.getNextRecordRange(request, extent)
 		if sectors.IsEmpty() {
 			return (*inode).patchSector, false
 		}
@@ -80,14 +79,14 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 
 // getNextRecordRange returns the whole sectors at the start of the request that
 // fit extent and one record. It is empty if the request starts with a partial sector.
-func getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
+func (n *inode) getNextRecordRange(request *Request, extent base.Extent) base.FileRange {
 	sectors := request.remaining.Intersect(extent.Range)
 	length := sectors.Length() / base.SectorSize * base.SectorSize
 	switch {
 	case sectors.Start%base.SectorSize != 0:
 		length = 0
 	case request.Operation == OperationWrite:
-		length = min(length, retention.MaxRecordSize)
+		length = uint64(n.links.LimitTransferSize(int(min(length, retention.MaxRecordSize))))
 	case extent.State != base.NoneData:
 		length = min(length, maxZeroingRecordSize)
 	}
@@ -151,21 +150,25 @@ func (n *inode) patchSector(request *Request) error {
 	return nil
 }
 
-// readSector reads, for a step, one sector as all retained writes leave it.
+// readSector reads, for a step, one sector as all retained writes leave it. Those may still wait in their link.
 func (n *inode) readSector(offset base.FileOffset, data []byte) error {
+	result := make(chan error, 1)
 	n.mutex.Lock()
 	if !n.log.MustRecover() {
 		n.sendHeldRecords()
-		n.links.Send(n.inFlightCount > 0)
 	}
-	commands := new(extentio.CommandList).AddRead(n.cache.Extents, offset, data)
-	n.mutex.Unlock()
+	commands := new(extentio.CommandList).AddRead(n.cache.Extents, offset, data) // One, or none in a hole.
 	for _, command := range commands {
 		command.Ordered = true
+		command.Completer = initiator.CompleterFunc(func(command *initiator.Command, err error) { result <- extentio.CheckResult(command, err) })
 	}
-	return extentio.Sessions(func(_ context.Context, unit base.UnitID) (*initiator.Session, error) {
-		return n.links.Find(unit).Session, nil
-	}).Execute(n.client.lifetime, commands)
+	n.links.Enqueue(commands)
+	n.links.Send(n.inFlightCount > 0)
+	n.mutex.Unlock()
+	if len(commands) == 0 {
+		return nil
+	}
+	return <-result
 }
 
 // handleTick sends the records that were already held at the previous tick, shrinks an idle log, and frees deferred discards.

@@ -1,7 +1,8 @@
 # Journal
 
 `decisions/` has one file for each design decision: the problem, the options with their figures, and what failed.
-`bugs/` has one file for each bug, by component. [remaining-work.md](remaining-work.md) lists what the unfinished features of 0.4.0 still need.
+`bugs/` has one file for each bug, by component. [remaining-work.md](remaining-work.md) lists what the unfinished features of 0.4.0 still need. [time-breakdown.md](time-breakdown.md) shows where the main job's time goes at full size. [release-check.md](release-check.md) has the promises of 0.4.0, and how each was checked.
+[release-figures.md](release-figures.md) has the runs behind the figures of 0.4.0, and [earlier-figures.md](earlier-figures.md) the figures of earlier releases.
 
 | Decision | Subject |
 |---|---|
@@ -23,12 +24,16 @@
 | [deployment-trial](decisions/deployment-trial.md) | Following the deployment guide |
 | [event-loop](decisions/event-loop.md) | One event loop for the agent's sockets and rings |
 | [extent-placement](decisions/extent-placement.md) | Extent size, whole-extent commit, and home unit against striping |
+| [fairness](decisions/fairness.md) | Pacing large transfers beside a neighbor |
 | [foundations](decisions/foundations.md) | The layout type, failover without a grace period, and what we wrote ourselves |
 | [generator-overhead](decisions/generator-overhead.md) | The generator's own cost |
 | [guest-sockets](decisions/guest-sockets.md) | A socket for each guest |
+| [host-speed](decisions/host-speed.md) | The host path's speed |
 | [handoff](decisions/handoff.md) | Ordering conflicting requests, and the time of a handoff |
+| [healing](decisions/healing.md) | Replica slots, and replacing dead replicas |
 | [history-ids](decisions/history-ids.md) | History ids and bootstrap |
 | [hold-writes](decisions/hold-writes.md) | Holding writes until their sync |
+| [image-limits](decisions/image-limits.md) | Limits of an image's I/O |
 | [image-ownership](decisions/image-ownership.md) | Image ownership |
 | [iscsi-target](decisions/iscsi-target.md) | The unit's command path |
 | [layer-engine](decisions/layer-engine.md) | Snapshots in a unit: redirect on write, its journal and its pages |
@@ -36,8 +41,10 @@
 | [linux-client](decisions/linux-client.md) | Keeping the promises for the stock Linux client |
 | [linux-write-layouts](decisions/linux-write-layouts.md) | Write layouts for Linux only on direct opens |
 | [load-balancing](decisions/load-balancing.md) | Moving images by load: built, measured and removed |
+| [rebalance](decisions/rebalance.md) | Evening out long-term load, space and primaries on command |
 | [load-generator](decisions/load-generator.md) | The load generator |
 | [local-cluster](decisions/local-cluster.md) | Ports, sockets and processes of a local cluster |
+| [machine-descriptions](decisions/machine-descriptions.md) | Deriving units, ports and bundles from machines |
 | [mediated-io](decisions/mediated-io.md) | Mediated I/O is write-through |
 | [metadata-archive](decisions/metadata-archive.md) | A copy of the metadata on the units, and a restore that replays it |
 | [wait-for-writers](decisions/wait-for-writers.md) | A rebooted unit without a mirror waits for the receipts of its writers |
@@ -49,6 +56,7 @@
 | [mirroring](decisions/mirroring.md) | Mirroring |
 | [nfs-server](decisions/nfs-server.md) | The NFS front end |
 | [one-machine-scheduling](decisions/one-machine-scheduling.md) | Scheduling 239 processes on 32 cores |
+| [pair-cpu](decisions/pair-cpu.md) | The CPU and the serial stages of a ring pair |
 | [peer-comparison](decisions/peer-comparison.md) | Comparing with peers |
 | [promise-checker](decisions/promise-checker.md) | The promise checker |
 | [quarantine-and-unsynced-writes](decisions/quarantine-and-unsynced-writes.md) | Quarantine and unsynced writes |
@@ -68,12 +76,16 @@
 | [snapshot-metadata](decisions/snapshot-metadata.md) | Snapshots in the metadata and the leader: births, layers and the order of their commands |
 | [snapshot-restore](decisions/snapshot-restore.md) | Restoring and checking layers: the units' tables win |
 | [layered-relocation](decisions/layered-relocation.md) | Relocation, drain, flattening and spreading of images with snapshots and of clones |
+| [slow-disks](decisions/slow-disks.md) | Naming, handing over from and evicting slow disks |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
+| [snapshot-gate](decisions/snapshot-gate.md) | Switching snapshots on: content ids, recovered layers, the cost of writes and deletions |
 | [space-across-replays](decisions/space-across-replays.md) | Keeping a write's space across a replay |
 | [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |
 | [standards-storage](decisions/standards-storage.md) | The storage code against the texts that it assumes |
 | [stricter-fault-tests](decisions/stricter-fault-tests.md) | Fault tests that avoided bugs |
 | [switchover](decisions/switchover.md) | Switching over before an orderly stop |
+| [steady-tests](decisions/steady-tests.md) | Tests that do not depend on the machine's speed, and the file system of CI |
+| [ten-times](decisions/ten-times.md) | Logins and keys on demand, for 2,200 hosts and 256 units |
 | [third-party-targets](decisions/third-party-targets.md) | Fencing on a third-party target |
 | [unit-conversion](decisions/unit-conversion.md) | Converting a unit's engine under load |
 | [unit-fencing](decisions/unit-fencing.md) | Fencing and rollback detection inside a unit |
@@ -82,6 +94,7 @@
 | [unit-write-path](decisions/unit-write-path.md) | CPU per write on a mirrored unit |
 | [vhost-user-handoff](decisions/vhost-user-handoff.md) | Migrating a guest whose agent may be dead |
 | [vhost-user-reconnection](decisions/vhost-user-reconnection.md) | QEMU loses its reconnection while a guest is paused |
+| [current-hypervisors](decisions/current-hypervisors.md) | NBD connections across a restart, resize over NBD, memory slots and file-backed memory |
 | [virtual-time-cluster](decisions/virtual-time-cluster.md) | The shipped daemons on a virtual clock |
 | [withdrawn-store-and-replication](decisions/withdrawn-store-and-replication.md) | The circular log and record replication are withdrawn |
 | [write-through-files](decisions/write-through-files.md) | Ordinary files write through |

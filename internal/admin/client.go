@@ -1,9 +1,9 @@
 package admin
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"crypto/tls"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,10 +11,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/netfault"
@@ -23,41 +24,17 @@ import (
 
 const (
 	// leaderTimeout bounds the search for a leader. It covers several elections.
-	leaderTimeout = 8 * time.Second
-	// connectTimeout includes the TLS handshake, which a paused server never completes.
-	connectTimeout = 2 * time.Second
-	// readTimeout bounds each wait for a part of a response. TCP keepalives do not detect a paused server.
-	readTimeout   = OperationTimeout + 10*time.Second
-	retryInterval = 50 * time.Millisecond
+	leaderTimeout    = 8 * time.Second
+	retryInterval    = 50 * time.Millisecond
+	maxRedirectCount = 3
 )
 
-// ErrNoLeader is the error of a call that found no leader. The call can safely be repeated.
-var ErrNoLeader = errors.New("no leader answered")
-
-// Client calls the leader of one cluster. It is safe for concurrent use.
+// Client calls the leader of one cluster, and keeps its connections. It is safe for concurrent use.
 type Client struct {
-	addresses  []string
-	httpClient *http.Client
-	// preferredIndex selects the address that answered last.
-	preferredIndex atomic.Int64
-}
-
-// notExecutedError marks a failed attempt that had no effect.
-type notExecutedError struct{ error }
-
-// timeoutConn fails a Read that receives nothing for timeout.
-type timeoutConn struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c timeoutConn) Read(buffer []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(c.timeout)) // Read reports a closed connection.
-	count, err := c.Conn.Read(buffer)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = fmt.Errorf("the server sent nothing for %v: %w", c.timeout, err)
-	}
-	return count, err
+	addresses []string
+	transport *http.Transport
+	// preferredAddress has answered last. A redirect can make it one that addresses lacks.
+	preferredAddress atomic.Pointer[string]
 }
 
 // NewClient returns a client of the cluster that settings describes.
@@ -75,50 +52,35 @@ func newClient(settings config.Admin, dial netfault.DialFunc, readTimeout time.D
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig := credentials.NewClientConfig(pki.RoleServer, "")
-	transport := &http.Transport{
-		// With a connection per call, a dead server fails the dial, before
-		// anything is sent, and the call can safely go to another server.
-		DisableKeepAlives: true,
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-			defer cancel()
-			socket, err := dial(ctx, network, address)
-			if err != nil {
-				return nil, notExecutedError{err}
-			}
-			connection := tls.Client(socket, tlsConfig)
-			if err := connection.HandshakeContext(ctx); err != nil {
-				socket.Close()
-				return nil, notExecutedError{err}
-			}
-			return timeoutConn{connection, readTimeout}, nil
-		},
-	}
-	return &Client{addresses: settings.AdminAddresses, httpClient: &http.Client{Transport: transport}}, nil
+	return &Client{addresses: settings.AdminAddresses, transport: newTransport(credentials.NewClientConfig(pki.RoleServer, ""), dial, readTimeout)}, nil
 }
+
+// CloseIdleConnections closes the kept connections before their idle timeout.
+func (c *Client) CloseIdleConnections() { c.transport.CloseIdleConnections() }
 
 // Call executes the operation on the leader. A refusal is an *Error.
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
-	if create, ok := any(&request).(*CreateImageRequest); ok && create.Verifier == 0 {
-		create.Verifier = rand.Uint64()
+	operation := e.Operation
+	if create, ok := any(&request).(*CreateImageRequest); ok { // Unlike a key, a verifier works before cluster version 7.
+		create.Verifier, operation.Repeat = cmp.Or(create.Verifier, rand.Uint64()), Idempotent
 	}
-	encoded, err := json.Marshal(request)
-	if err != nil {
-		return response, err
-	}
-	body, err := client.callLeader(ctx, e.Path, encoded, e.IsIdempotent)
-	if err != nil {
-		return response, err
-	}
-	defer body.Close()
-	err = json.NewDecoder(body).Decode(&response)
+	err = client.Call(ctx, operation, request, &response)
 	return response, err
 }
 
-// DownloadBackup copies a snapshot of the metadata to output.
-func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
-	body, err := c.callLeader(ctx, BackupPath, nil, true)
+// Call is Endpoint.Call for any types with the operation's JSON. response is a pointer.
+func (c *Client) Call(ctx context.Context, operation Operation, request, response any) error {
+	body, err := c.callLeader(ctx, operation, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return decodeBody(body, response)
+}
+
+// Download copies the Stream of an operation to output.
+func (c *Client) Download(ctx context.Context, operation Operation, output io.Writer) error {
+	body, err := c.callLeader(ctx, operation, Empty{})
 	if err != nil {
 		return err
 	}
@@ -127,71 +89,97 @@ func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
 	return err
 }
 
-func (c *Client) callLeader(ctx context.Context, path string, request []byte, isIdempotent bool) (io.ReadCloser, error) {
-	deadline := time.Now().Add(leaderTimeout)
-	firstIndex := int(c.preferredIndex.Load())
-	failures := make([]string, len(c.addresses))
-	for time.Now().Before(deadline) {
-		for offset := range c.addresses {
-			index := (firstIndex + offset) % len(c.addresses)
-			body, err := c.postRequest(ctx, "https://"+c.addresses[index]+path, request)
-			if err == nil {
-				c.preferredIndex.Store(int64(index))
+// DownloadBackup copies a snapshot of the metadata to output.
+func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) error {
+	return c.Download(ctx, DownloadBackup.Operation, output)
+}
+
+func encodeRequest(ctx context.Context, operation Operation, request any) (encoded encodedRequest, err error) {
+	if operation.Repeat == Keyed {
+		key, _ := ctx.Value(contextKey{}).(string)
+		// A header has no control characters, and loses its outer spaces (RFC 9110 §5.5), which would merge distinct keys.
+		if strings.ContainsFunc(key, unicode.IsControl) || strings.Trim(key, " ") != key {
+			return encoded, NewError(http.StatusBadRequest, "%s %q has a control character, or starts or ends with a space", KeyHeader, key)
+		}
+		encoded.key = cmp.Or(key, cryptorand.Text())
+	}
+	encoded.path = operation.Path
+	encoded.body, err = json.Marshal(request)
+	return encoded, err
+}
+
+func (c *Client) callLeader(ctx context.Context, operation Operation, request any) (io.ReadCloser, error) {
+	encoded, err := encodeRequest(ctx, operation, request)
+	if err != nil {
+		return nil, err
+	}
+	addresses := c.listAddresses()
+	failures, mayHaveExecuted := make([]string, len(addresses)), false
+	for deadline := time.Now().Add(leaderTimeout); time.Now().Before(deadline); time.Sleep(retryInterval) {
+		for index, address := range addresses {
+			body, failure := c.followRedirects(ctx, address, encoded)
+			if failure == nil {
 				return body, nil
 			}
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
 			}
-			if finalError := checkRetry(err, isIdempotent); finalError != nil {
+			if finalError := checkRetry(failure, operation.Repeat); finalError != nil {
 				return nil, finalError
 			}
-			if cause, ok := errors.AsType[notExecutedError](err); ok {
-				err = cause
+			if failure.mayHaveExecuted && operation.Repeat == Keyed && !mayHaveExecuted { // The election may only begin now.
+				mayHaveExecuted, deadline = true, time.Now().Add(leaderTimeout)
 			}
-			failures[index] = fmt.Sprintf("%s: %v", c.addresses[index], err)
+			failures[index] = fmt.Sprintf("%s: %v", address, failure.cause)
 		}
-		time.Sleep(retryInterval)
 	}
-	return nil, fmt.Errorf("%w within %v (%s); check that a majority of the servers is running, and run 'fencefs recover', which says whether one needs 'server trust-disk'",
+	err = fmt.Errorf("%w within %v (%s); check that a majority of the servers is running, and run 'fencefs recover', which says whether one needs 'server trust-disk'",
 		ErrNoLeader, leaderTimeout, strings.Join(failures, ", "))
+	if mayHaveExecuted { // It must not match ErrNoLeader, since another call has another key.
+		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return nil, err
 }
 
-// checkRetry returns nil if an attempt that failed with err may be repeated, and otherwise the error of the call.
-func checkRetry(err error, isIdempotent bool) error {
-	_, isNotExecuted := errors.AsType[notExecutedError](err)
+// listAddresses returns the addresses in the order of their attempts.
+func (c *Client) listAddresses() []string {
+	preferred := c.preferredAddress.Load()
+	if preferred == nil {
+		return c.addresses
+	}
+	others := slices.DeleteFunc(slices.Clone(c.addresses), func(address string) bool { return address == *preferred })
+	return append([]string{*preferred}, others...)
+}
+
+func (c *Client) followRedirects(ctx context.Context, address string, request encodedRequest) (io.ReadCloser, *attemptError) {
+	for redirectCount := 0; ; redirectCount++ {
+		body, failure := c.postRequest(ctx, address, request)
+		if failure == nil || isFinalRefusal(failure.cause) {
+			c.preferredAddress.Store(&address)
+		}
+		if failure == nil || failure.leaderAddress == "" || redirectCount == maxRedirectCount {
+			return body, failure
+		}
+		address = failure.leaderAddress
+	}
+}
+
+// isFinalRefusal reports whether err is an answer that another server would not change.
+func isFinalRefusal(err error) bool {
 	refusal, isRefusal := errors.AsType[*Error](err)
-	networkError, isNetworkError := errors.AsType[*net.OpError](err)
-	switch {
-	case isRefusal && refusal.StatusCode != http.StatusGatewayTimeout:
-		return refusal
+	return isRefusal && !slices.Contains([]int{http.StatusTemporaryRedirect, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, refusal.StatusCode)
+}
+
+// checkRetry returns nil if the attempt may be repeated, and otherwise the error of the call.
+func checkRetry(failure *attemptError, repeat RepeatRule) error {
+	switch networkError, isNetworkError := errors.AsType[*net.OpError](failure.cause); {
+	case isFinalRefusal(failure.cause):
+		return failure.cause
 	case isNetworkError && networkError.Op == "remote error": // A TLS alert.
 		return fmt.Errorf("the server refused the credentials (%w); set credentials_file to this cluster's admin.pem", networkError.Err)
-	case isNotExecuted || isIdempotent:
+	case !failure.mayHaveExecuted || repeat == ReadOnly || repeat == Idempotent || repeat == Keyed && failure.isKeyRecorded:
 		return nil
 	default:
-		return fmt.Errorf("the outcome is unknown: %w; check the cluster's state before repeating the command", err)
+		return fmt.Errorf("%w: %w; check the cluster's state before repeating the command", ErrOutcomeUnknown, failure.cause)
 	}
-}
-
-func (c *Client) postRequest(ctx context.Context, url string, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	response, err := c.httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
-	}
-	defer response.Body.Close()
-	refusal := &Error{StatusCode: response.StatusCode}
-	if json.NewDecoder(response.Body).Decode(refusal) != nil {
-		refusal.Message = url + ": " + response.Status
-	}
-	if response.StatusCode == http.StatusServiceUnavailable {
-		return nil, notExecutedError{refusal}
-	}
-	return nil, refusal
 }

@@ -62,20 +62,35 @@ func TestStalledDownloadFails(t *testing.T) {
 }
 
 func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
-	disconnect := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	disconnectEarly := func(response http.ResponseWriter, _ *http.Request) {
+		connection, _, _ := response.(http.Hijacker).Hijack()
+		connection.Close()
+	}
+	disconnect := func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		panic(http.ErrAbortHandler)
+	}
+	recordKey := func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set(KeyRecordedHeader, "true")
+		response.WriteHeader(http.StatusContinue)
+		disconnect(response, request)
+	}
 	for name, test := range map[string]struct {
 		firstServer   http.HandlerFunc
-		isIdempotent  bool
+		repeat        RepeatRule
 		expectedError string
 	}{
-		"NoLeader":                 {newRefusingHandler(http.StatusServiceUnavailable), false, ""},
-		"Refusal":                  {newRefusingHandler(http.StatusConflict), true, "refused"},
-		"Disconnect":               {disconnect, false, "outcome is unknown"},
-		"DisconnectIdempotent":     {disconnect, true, ""},
-		"Paused":                   {waitForDisconnect, false, "outcome is unknown"},
-		"PausedIdempotent":         {waitForDisconnect, true, ""},
-		"LeadershipLost":           {newRefusingHandler(http.StatusGatewayTimeout), false, "outcome is unknown"},
-		"LeadershipLostIdempotent": {newRefusingHandler(http.StatusGatewayTimeout), true, ""},
+		"NoLeader":                 {newRefusingHandler(http.StatusServiceUnavailable), Refused, ""},
+		"Refusal":                  {newRefusingHandler(http.StatusConflict), Idempotent, "refused"},
+		"Disconnect":               {disconnect, Refused, "outcome is unknown"},
+		"DisconnectIdempotent":     {disconnect, Idempotent, ""},
+		"DisconnectBeforeBody":     {disconnectEarly, Refused, ""},
+		"KeyRecorded":              {recordKey, Keyed, ""},
+		"KeyIgnored":               {disconnect, Keyed, "outcome is unknown"},
+		"Paused":                   {waitForDisconnect, Refused, "outcome is unknown"},
+		"PausedIdempotent":         {waitForDisconnect, Idempotent, ""},
+		"LeadershipLost":           {newRefusingHandler(http.StatusGatewayTimeout), Refused, "outcome is unknown"},
+		"LeadershipLostIdempotent": {newRefusingHandler(http.StatusGatewayTimeout), Idempotent, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			authority := pkitest.NewAuthority(t)
@@ -89,7 +104,7 @@ func TestCallIsRepeatedOnlyWhenThatIsSafe(t *testing.T) {
 				AdminAddresses:  []string{startServer(t, authority, test.firstServer), secondAddress},
 			}, new(net.Dialer).DialContext, testReadTimeout)
 			require.NoError(t, err)
-			_, err = Endpoint[Empty, Empty]{"/v1/test", test.isIdempotent}.Call(newCallContext(t), client, Empty{})
+			_, err = Endpoint[Empty, Empty]{Operation{Path: "/v1/test", Repeat: test.repeat}}.Call(newCallContext(t), client, Empty{})
 			expectSuccess := test.expectedError == ""
 			if (err == nil) != expectSuccess || isRepeated.Load() != expectSuccess || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 				t.Errorf("Call returned %v, repeated: %v; expected error %q", err, isRepeated.Load(), test.expectedError)

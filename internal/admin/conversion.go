@@ -2,8 +2,13 @@ package admin
 
 import "slices"
 
-// RingEngine is the UnitReplica.Engine to which ConvertUnit converts.
-const RingEngine = "ring"
+// Values of UnitReplica.Engine.
+const (
+	// RingEngine is the one to which ConvertUnit converts.
+	RingEngine = "ring"
+	// LogEngine was the default on disks up to release 0.3.0.
+	LogEngine = "log"
+)
 
 // ConvertUnitRequest starts or cancels the conversion of a unit. It changes nothing if one is running, or none is needed.
 type ConvertUnitRequest struct {

@@ -1,94 +1,83 @@
-// Package admin defines the administration API, JSON over mutual TLS, and its client.
-//
-// Only the leader answers. A follower redirects to it, and a server that knows
-// no leader replies 503 without executing the request. 504 means that the
-// leader lost its term, and the request may or may not have been executed.
 package admin
 
-import (
-	"fmt"
-	"net/http"
-	"time"
+import "github.com/fencefs/fencefs/internal/config"
 
-	"github.com/fencefs/fencefs/internal/config"
-)
-
-// Endpoint is one operation: a POST of Request to Path, answered by Response.
-// The client and the server share these values, so their types cannot diverge.
-type Endpoint[Request, Response any] struct {
-	Path string
-	// IsIdempotent allows a retry after an attempt whose outcome is unknown.
-	IsIdempotent bool
-}
-
-// The operations of the API.
+// The operations on the cluster, and on images, hosts, units and servers.
 var (
-	GetStatus    = Endpoint[Empty, Status]{"/v1/status", true}
-	CheckCluster = Endpoint[Empty, CheckReport]{"/v1/check", true}
-	// CheckClusterDeeply also reads every map page of the units' layers.
-	CheckClusterDeeply = Endpoint[Empty, CheckReport]{"/v1/check/deep", true}
-	ListEvents         = Endpoint[Empty, []Event]{"/v1/events", true}
+	// GetStatus returns the health, the space, the servers and the units.
+	GetStatus = newEndpoint[Empty, Status]("/v1/status", ReadOnly)
+	// CheckCluster compares the metadata with itself and with the units.
+	CheckCluster = newEndpoint[Empty, CheckReport]("/v1/check", ReadOnly)
+	// CheckClusterDeeply is CheckCluster that also reads every map page of the units' layers.
+	CheckClusterDeeply = newEndpoint[Empty, CheckReport]("/v1/check/deep", ReadOnly)
+	// ListEvents returns the last 10,000 events, oldest first.
+	ListEvents = newEndpoint[ListEventsRequest, []Event]("/v1/events", ReadOnly)
+	// DownloadBackup streams a snapshot of the metadata.
+	DownloadBackup = newEndpoint[Empty, Stream]("/v1/backup", Idempotent)
 	// ProtectBackup makes the reuse logs keep, for a day, what a server's state of about now needs.
-	ProtectBackup = Endpoint[Empty, Empty]{"/v1/backup/protect", true}
-	// AcknowledgeDisk ends the warning that a server or unit replica has joined with an empty disk.
-	AcknowledgeDisk = Endpoint[NameRequest, Empty]{"/v1/acknowledge", true}
+	ProtectBackup = newEndpoint[Empty, Empty]("/v1/backup/protect", Idempotent)
+	// AcknowledgeDisk ends the warning that a server or unit replica has joined with an empty disk, or that a unit has one copy.
+	AcknowledgeDisk = newEndpoint[NameRequest, Empty]("/v1/acknowledge", Idempotent)
 
-	ListImages  = Endpoint[Empty, []Image]{"/v1/image/list", true}
-	GetImage    = Endpoint[NameRequest, ImageDetails]{"/v1/image/info", true}
-	CreateImage = Endpoint[CreateImageRequest, Empty]{"/v1/image/create", true}
-	DeleteImage = Endpoint[DeleteImageRequest, Empty]{"/v1/image/delete", false}
-	ResizeImage = Endpoint[ResizeImageRequest, Empty]{"/v1/image/resize", true}
-	RenameImage = Endpoint[RenameImageRequest, Empty]{"/v1/image/rename", false}
-	MoveImage   = Endpoint[MoveImageRequest, Empty]{"/v1/image/move", true}
-	PinImage    = Endpoint[PinImageRequest, Empty]{"/v1/image/pin", true}
-	// RelocateImage moves one batch of extents. Repeat it until no bytes remain.
-	RelocateImage = Endpoint[RelocateImageRequest, RelocationProgress]{"/v1/image/relocate", true}
-	// AllowRestore admits the next restore of saved memory on an image.
-	AllowRestore = Endpoint[NameRequest, LastChange]{"/v1/image/allow-restore", true}
+	// ListImages returns the images, ordered by name.
+	ListImages = newEndpoint[ListImagesRequest, []Image]("/v1/image/list", ReadOnly)
+	// GetImage returns an image with its attachments, and what it waits for.
+	GetImage = newEndpoint[NameRequest, ImageDetails]("/v1/image/info", ReadOnly)
+	// CreateImage creates a thin image.
+	CreateImage = newEndpoint[CreateImageRequest, Empty]("/v1/image/create", Keyed)
+	// DeleteImage deletes an image that has no snapshots.
+	DeleteImage = newEndpoint[DeleteImageRequest, Empty]("/v1/image/delete", Keyed)
+	// ResizeImage sets the size of an image.
+	ResizeImage = newEndpoint[ResizeImageRequest, Empty]("/v1/image/resize", Idempotent)
+	// RenameImage renames an image and its snapshots.
+	RenameImage = newEndpoint[RenameImageRequest, Empty]("/v1/image/rename", Keyed)
+	// MoveImage takes an image from its holder and assigns it to a host.
+	MoveImage = newEndpoint[MoveImageRequest, Empty]("/v1/image/move", Idempotent)
+	// LimitImage sets limits of an image's requests and bandwidth.
+	LimitImage = newEndpoint[LimitImageRequest, Empty]("/v1/image/limit", Idempotent)
+	// PinImage sets whether only the image's host may write it.
+	PinImage = newEndpoint[PinImageRequest, Empty]("/v1/image/pin", Idempotent)
+	// RelocateImage moves or flattens one batch of extents. Repeat it until no bytes remain.
+	RelocateImage = newEndpoint[RelocateImageRequest, RelocationProgress]("/v1/image/relocate", Idempotent)
+	// AllowRestore admits the next restore of saved memory on an image. A repeat after that restore admits another.
+	AllowRestore = newEndpoint[NameRequest, LastChange]("/v1/image/allow-restore", Idempotent)
 	// WatchImage makes the image's writers save their writes and return their layouts.
-	WatchImage = Endpoint[NameRequest, ImageVersion]{"/v1/image/watch", true}
+	WatchImage = newEndpoint[NameRequest, ImageVersion]("/v1/image/watch", Idempotent)
 
-	ListHosts         = Endpoint[Empty, []Host]{"/v1/host/list", true}
-	AddStockHost      = Endpoint[config.StockHost, Empty]{"/v1/host/add", true}
-	GetStockHostLogin = Endpoint[NameRequest, CHAPCredentials]{"/v1/host/login", true}
-	FenceHost         = Endpoint[NameRequest, Empty]{"/v1/host/fence", true}
-	RemoveHost        = Endpoint[RemoveHostRequest, Empty]{"/v1/host/remove", true}
+	// ListHosts returns the client machines, ordered by name.
+	ListHosts = newEndpoint[Page, []Host]("/v1/host/list", ReadOnly)
+	// AddStockHost adds or updates a host that mounts with the Linux NFS client.
+	AddStockHost = newEndpoint[config.StockHost, Empty]("/v1/host/add", Idempotent)
+	// GetStockHostLogin returns the iSCSI credentials of a stock host.
+	GetStockHostLogin = newEndpoint[NameRequest, CHAPCredentials]("/v1/host/login", ReadOnly)
+	// FenceHost revokes a host's keys on every unit. A running host then gets new ones, which a repeat revokes too.
+	FenceHost = newEndpoint[NameRequest, Empty]("/v1/host/fence", Idempotent)
+	// RemoveHost fences a host and revokes its credentials.
+	RemoveHost = newEndpoint[RemoveHostRequest, Empty]("/v1/host/remove", Idempotent)
 
-	AddUnit           = Endpoint[config.LogicalUnit, Empty]{"/v1/unit/add", false}
-	AddExternalUnit   = Endpoint[AddExternalUnitRequest, Empty]{"/v1/unit/add-external", false}
-	DrainUnit         = Endpoint[DrainUnitRequest, Empty]{"/v1/unit/drain", true}
-	ConvertUnit       = Endpoint[ConvertUnitRequest, Empty]{"/v1/unit/convert", true}
-	RemoveUnit        = Endpoint[NameRequest, Empty]{"/v1/unit/remove", false}
-	RecheckUnit       = Endpoint[RecheckUnitRequest, Empty]{"/v1/unit/recheck", true}
-	AddUnitReplica    = Endpoint[AddUnitReplicaRequest, Empty]{"/v1/unit/add-replica", false}
-	RemoveUnitReplica = Endpoint[RemoveReplicaRequest, Empty]{"/v1/unit/remove-replica", false}
+	// AddUnit adds a logical unit whose replicas are running.
+	AddUnit = newEndpoint[config.LogicalUnit, Empty]("/v1/unit/add", Refused)
+	// AddExternalUnit adds a logical unit of a third-party iSCSI target.
+	AddExternalUnit = newEndpoint[AddExternalUnitRequest, Empty]("/v1/unit/add-external", Refused)
+	// DrainUnit starts or cancels moving a unit's extents to the other units.
+	DrainUnit = newEndpoint[DrainUnitRequest, Empty]("/v1/unit/drain", Idempotent)
+	// ConvertUnit starts or cancels the conversion of a unit to the ring engine.
+	ConvertUnit = newEndpoint[ConvertUnitRequest, Empty]("/v1/unit/convert", Idempotent)
+	// RemoveUnit removes a unit that has no data.
+	RemoveUnit = newEndpoint[NameRequest, Empty]("/v1/unit/remove", Refused)
+	// RecheckUnit makes the leader examine the disk of a quarantined unit again.
+	RecheckUnit = newEndpoint[RecheckUnitRequest, Empty]("/v1/unit/recheck", Idempotent)
+	// AddUnitReplica adds a mirror to a unit.
+	AddUnitReplica = newEndpoint[AddUnitReplicaRequest, Empty]("/v1/unit/add-replica", Refused)
+	// RemoveUnitReplica removes one replica of a mirrored unit.
+	RemoveUnitReplica = newEndpoint[RemoveReplicaRequest, Empty]("/v1/unit/remove-replica", Refused)
 
-	AddServer    = Endpoint[config.Peer, Empty]{"/v1/server/add", false}
-	RemoveServer = Endpoint[NameRequest, Empty]{"/v1/server/remove", false}
-	// TrustDisk is answered by the named server instead of the leader.
-	TrustDisk = Endpoint[NameRequest, Empty]{"/v1/server/trust-disk", false}
-	// Bootstrap is answered by a server without a leader; see Client.Bootstrap.
-	Bootstrap = Endpoint[Empty, Empty]{"/v1/bootstrap", true}
+	// AddServer adds a metadata server, or updates its addresses.
+	AddServer = newEndpoint[config.Peer, Empty]("/v1/server/add", Idempotent)
+	// RemoveServer removes a metadata server, unless the others would have no quorum.
+	RemoveServer = newEndpoint[NameRequest, Empty]("/v1/server/remove", Refused)
+	// TrustDisk makes a recovering server vote with the disk that it has. That server answers, instead of the leader.
+	TrustDisk = newEndpoint[NameRequest, Empty]("/v1/server/trust-disk", Refused)
+	// Bootstrap founds a cluster on empty servers. Once the cluster exists, it fails with already_exists.
+	Bootstrap = newEndpoint[Empty, Empty]("/v1/bootstrap", Idempotent)
 )
-
-// OperationTimeout bounds, on the server, an operation that waits for a recall, a fence or a unit.
-const OperationTimeout = time.Minute
-
-// BackupPath streams a snapshot of the metadata instead of JSON.
-const BackupPath = "/v1/backup"
-
-// Empty is the request or response of an operation that has none.
-type Empty struct{}
-
-// Error is the body of every response other than 200.
-type Error struct {
-	StatusCode int    `json:"-"`
-	Message    string `json:"error"`
-}
-
-func (e *Error) Error() string { return e.Message }
-
-// NewNotFoundError reports that no image, host, unit or server, according to kind, is called name.
-func NewNotFoundError(kind, name string) error {
-	return &Error{http.StatusNotFound, fmt.Sprintf("%[1]s %[2]q does not exist; see 'fencefs %[1]s list'", kind, name)}
-}

@@ -1,7 +1,7 @@
 package admin
 
 // MeasureImage returns the space of each snapshot of an image, oldest first, and then its own. It asks the image's units.
-var MeasureImage = Endpoint[NameRequest, []ImageUsage]{"/v1/image/du", true}
+var MeasureImage = newEndpoint[NameRequest, []ImageUsage]("/v1/image/du", ReadOnly)
 
 // ImageUsage is the space that a snapshot or an image has added to the earlier snapshots of that image.
 type ImageUsage struct {

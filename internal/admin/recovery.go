@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"io"
 	"sync"
 
@@ -11,14 +10,13 @@ import (
 
 // The operations behind 'fencefs recover'.
 var (
-	// GetServerReport is answered by every server, with or without a leader. A server's certificate may call it too.
-	GetServerReport = Endpoint[Empty, ServerReport]{"/v1/server/report", true}
+	// GetServerReport returns the answering server's own view, with or without a leader. A server's certificate may call it too.
+	GetServerReport = newEndpoint[Empty, ServerReport]("/v1/server/report", ReadOnly)
 	// ListFindings says why units wait.
-	ListFindings = Endpoint[Empty, []Finding]{"/v1/findings", true}
+	ListFindings = newEndpoint[Empty, []Finding]("/v1/findings", ReadOnly)
+	// DownloadServerBackup streams a snapshot of the metadata that the answering server has applied, with or without a leader.
+	DownloadServerBackup = newEndpoint[Empty, Stream]("/v1/server/backup", ReadOnly)
 )
-
-// ServerBackupPath streams a snapshot of the metadata that one server has applied, with or without a leader.
-const ServerBackupPath = "/v1/server/backup"
 
 // ServerReport is one server's own view of its disk and of the cluster.
 type ServerReport struct {
@@ -104,14 +102,13 @@ func (c *Client) ListServerReports(ctx context.Context) (reports []ServerReport)
 	var group sync.WaitGroup
 	for index, address := range c.addresses {
 		group.Go(func() {
-			body, err := c.postRequest(ctx, "https://"+address+GetServerReport.Path, nil)
-			if err != nil {
+			body, failure := c.postRequest(ctx, address, encodedRequest{path: GetServerReport.Path, body: []byte("{}")})
+			if failure != nil {
 				return
 			}
 			defer body.Close()
 			report := ServerReport{Address: address}
-			err = json.NewDecoder(body).Decode(&report)
-			if err == nil {
+			if decodeBody(body, &report) == nil {
 				answers[index] = &report
 			}
 		})
@@ -127,11 +124,11 @@ func (c *Client) ListServerReports(ctx context.Context) (reports []ServerReport)
 
 // DownloadServerBackup copies the metadata that the server of report has applied to output.
 func (c *Client) DownloadServerBackup(ctx context.Context, report ServerReport, output io.Writer) error {
-	body, err := c.postRequest(ctx, "https://"+report.Address+ServerBackupPath, nil)
-	if err != nil {
-		return err
+	body, failure := c.postRequest(ctx, report.Address, encodedRequest{path: DownloadServerBackup.Path, body: []byte("{}")})
+	if failure != nil {
+		return failure.cause
 	}
 	defer body.Close()
-	_, err = io.Copy(output, body)
+	_, err := io.Copy(output, body)
 	return err
 }

@@ -22,9 +22,11 @@ type CreateImageRequest struct {
 	// IsStriped spreads the image over all units.
 	IsStriped bool `json:"striped"`
 	// ExtentSizeBytes is the allocation granularity; 0 is the default.
-	ExtentSizeBytes uint64 `json:"extent_size_bytes"`
-	// Verifier, unless 0, lets a repetition of this request succeed, as in an exclusive NFS create. Call sets it.
-	Verifier uint64 `json:"verifier"`
+	ExtentSizeBytes uint64 `json:"extent_size_bytes,omitempty"`
+	// SectorSizeBytes is the logical block size that a vhost-user guest sees: 512, which 0 also means, or 4096.
+	SectorSizeBytes uint32 `json:"sector_size_bytes,omitempty"`
+	// Verifier, unless 0, lets a repetition of this request succeed, as long as the image exists. An idempotency key makes it unnecessary.
+	Verifier uint64 `json:"verifier,omitempty"`
 }
 
 // Validate implements config.File.
@@ -33,6 +35,8 @@ func (r CreateImageRequest) Validate(v *config.Validator) {
 	if !r.IsShared {
 		checkImageSize(v, r.SizeBytes)
 	}
+	sectorSize := r.SectorSizeBytes
+	v.Require(sectorSize == 0 || sectorSize == base.SectorSize || sectorSize == base.BlockSize, "sector size is %d, expected %d or %d", sectorSize, base.SectorSize, base.BlockSize)
 }
 
 func checkImageName(v *config.Validator, name string) {
@@ -91,9 +95,15 @@ func (r MoveImageRequest) Validate(v *config.Validator) { v.CheckNotAdministrato
 // RelocateImageRequest makes Unit the home of an image and of all its extents.
 type RelocateImageRequest struct {
 	Name string `json:"name"`
-	Unit string `json:"unit"`
+	Unit string `json:"unit,omitempty"`
 	// Flatten also copies the extents that a clone inherits. Unit may then be empty.
 	Flatten bool `json:"flatten,omitempty"`
+}
+
+// LimitImageRequest changes the given limits of an image, which have the names of libvirt's <iotune>. 0 removes one.
+type LimitImageRequest struct {
+	Name   string            `json:"name"`
+	Limits map[string]uint64 `json:"limits"`
 }
 
 // PinImageRequest pins or unpins an image.

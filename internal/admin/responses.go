@@ -22,11 +22,14 @@ type Status struct {
 	// Warnings has a line for each cause of IsHealthy being false, and for anything else that needs an operator.
 	Warnings []string `json:"warnings"`
 	Space
+	// ProvisionedBytes is the sum of the images' sizes.
+	ProvisionedBytes  uint64   `json:"provisioned_bytes"`
 	ImageCount        int      `json:"image_count"`
 	HostCount         int      `json:"host_count"`
 	PendingFenceCount int      `json:"pending_fence_count"`
 	Servers           []Server `json:"servers"`
 	Units             []Unit   `json:"units"`
+	Healing           Healing  `json:"healing,omitzero"`
 }
 
 // Space is the capacity of a unit or of the pool.
@@ -59,7 +62,7 @@ const (
 	UnitInService UnitState = "in service"
 	// UnitUnavailable has just stopped answering, or awaits a new leader's takeover.
 	UnitUnavailable UnitState = "unavailable"
-	// UnitOutOfService is new, or has been silent for a lease. Its files wait for it.
+	// UnitOutOfService is new, down, or has been silent for a lease. Its files wait for it.
 	UnitOutOfService UnitState = "out of service"
 	// UnitQuarantined came back with an old or empty disk. Its files wait for the right one.
 	UnitQuarantined UnitState = "quarantined"
@@ -79,6 +82,8 @@ type Unit struct {
 	Conversion    Conversion    `json:"conversion,omitzero"`
 	IsExternal    bool          `json:"external"`
 	Replicas      []UnitReplica `json:"replicas"`
+	// IsMissingReplica means that a replica has been removed, and that no operator has accepted the single copy.
+	IsMissingReplica bool `json:"missing_replica,omitempty"`
 }
 
 // UnitReplica is one process of a unit.
@@ -93,6 +98,14 @@ type UnitReplica struct {
 	HasOldDisk bool `json:"old_disk"`
 	// IsDiskHung means that an access to its disk is overdue by several seconds.
 	IsDiskHung bool `json:"disk_hung,omitempty"`
+	// IsDiskSlow means that its flushes have taken over 20 ms and five times its peer's, or over 100 ms, for some seconds.
+	IsDiskSlow bool `json:"disk_slow,omitempty"`
+	// IsOnProbation means that the leader keeps it out of sync because its disk is very slow.
+	IsOnProbation bool `json:"on_probation,omitempty"`
+	// DiskFlushSeconds is the recent mean time of a flush on its disk, or 0 without one.
+	DiskFlushSeconds float64 `json:"disk_flush_s"`
+	// MirrorLinkSeconds is how much longer than the secondary's DiskFlushSeconds a primary waits for that flush.
+	MirrorLinkSeconds float64 `json:"mirror_link_s,omitempty"`
 	// ResyncRemainingBytes is what a resynchronization has yet to compare or copy.
 	ResyncRemainingBytes uint64 `json:"resync_remaining_bytes"`
 }
@@ -114,7 +127,10 @@ type Image struct {
 	IsPinned bool `json:"pinned"`
 	IsClone  bool `json:"clone"`
 	// Parent is the IMAGE@SNAP of a clone, until that snapshot is deleted.
-	Parent string `json:"parent"`
+	Parent          string `json:"parent"`
+	SectorSizeBytes uint32 `json:"sector_size_bytes"`
+	// Limits are those of LimitImageRequest that are not 0.
+	Limits map[string]uint64 `json:"limits"`
 }
 
 // ImageDetails says who holds an image and what it is waiting for.

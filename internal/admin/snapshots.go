@@ -11,20 +11,24 @@ import (
 
 // The operations on snapshots. A request names a snapshot as IMAGE@SNAP.
 var (
-	CreateSnapshots = Endpoint[CreateSnapshotsRequest, Empty]{"/v1/snapshot/create", true}
+	// CreateSnapshots takes the snapshots of a group of images at one moment. Each name is IMAGE@SNAP.
+	CreateSnapshots = newEndpoint[CreateSnapshotsRequest, Empty]("/v1/snapshot/create", Keyed)
 	// ListSnapshots returns the snapshots of an image, oldest first.
-	ListSnapshots = Endpoint[NameRequest, []Snapshot]{"/v1/snapshot/list", true}
+	ListSnapshots = newEndpoint[ListSnapshotsRequest, []Snapshot]("/v1/snapshot/list", ReadOnly)
 	// PlanSnapshots returns the groups that give every image a snapshot with a name, which has no IMAGE@.
-	PlanSnapshots  = Endpoint[NameRequest, []CreateSnapshotsRequest]{"/v1/snapshot/plan", true}
-	DeleteSnapshot = Endpoint[SnapshotRequest, Empty]{"/v1/snapshot/delete", false}
-	RenameSnapshot = Endpoint[RenameSnapshotRequest, Empty]{"/v1/snapshot/rename", false}
-	// RollBackImage is not repeated, because a guest may have started after the first attempt.
-	RollBackImage = Endpoint[SnapshotRequest, Empty]{"/v1/snapshot/rollback", false}
-	CloneSnapshot = Endpoint[CloneSnapshotRequest, Empty]{"/v1/image/clone", true}
+	PlanSnapshots = newEndpoint[NameRequest, []CreateSnapshotsRequest]("/v1/snapshot/plan", ReadOnly)
+	// DeleteSnapshot deletes IMAGE@SNAP. Its clones stay.
+	DeleteSnapshot = newEndpoint[SnapshotRequest, Empty]("/v1/snapshot/delete", Keyed)
+	// RenameSnapshot renames IMAGE@SNAP.
+	RenameSnapshot = newEndpoint[RenameSnapshotRequest, Empty]("/v1/snapshot/rename", Keyed)
+	// RollBackImage gives an image the content of its snapshot IMAGE@SNAP.
+	RollBackImage = newEndpoint[SnapshotRequest, Empty]("/v1/snapshot/rollback", Keyed)
+	// CloneSnapshot creates images that share the content of IMAGE@SNAP.
+	CloneSnapshot = newEndpoint[CloneSnapshotRequest, Empty]("/v1/image/clone", Keyed)
 	// SpreadSnapshot takes one step towards a copy on every unit. Repeat it until it is done.
-	SpreadSnapshot = Endpoint[NameRequest, SpreadProgress]{"/v1/snapshot/spread", true}
+	SpreadSnapshot = newEndpoint[NameRequest, SpreadProgress]("/v1/snapshot/spread", Idempotent)
 	// ListClones returns the direct clones of a snapshot, or of any snapshot that an image has had.
-	ListClones = Endpoint[NameRequest, []Image]{"/v1/image/children", true}
+	ListClones = newEndpoint[ListClonesRequest, []Image]("/v1/image/children", ReadOnly)
 )
 
 const (
@@ -64,13 +68,18 @@ func CheckNewImageName(name string) error {
 // CreateSnapshotsRequest takes the snapshots of a group of images at one moment.
 type CreateSnapshotsRequest struct {
 	Names []string `json:"names"`
+	// ContentID is that of the snapshot which a single new one equals.
+	ContentID base.ContentID `json:"content_id,omitempty"`
+	// Writer, unless 0, is the attachment that must still be the writer of a single image.
+	Writer base.AttachmentID `json:"writer,omitempty"`
 	// Verifier is as in CreateImageRequest.
-	Verifier uint64 `json:"verifier"`
+	Verifier uint64 `json:"verifier,omitempty"`
 }
 
 // Validate implements config.File.
 func (r CreateSnapshotsRequest) Validate(v *config.Validator) {
 	v.Require(len(r.Names) > 0, "names is empty")
+	v.Require(r.ContentID == 0 && r.Writer == 0 || len(r.Names) == 1, "content_id and writer need one name, not %d", len(r.Names))
 	for _, name := range r.Names {
 		_, snapshot := SplitSnapshotName(name)
 		v.Require(snapshot != "", "%q names no snapshot; use IMAGE@SNAP", name)
@@ -94,6 +103,9 @@ type RenameSnapshotRequest struct {
 // SpreadProgress is the state of a snapshot's copies after one step.
 type SpreadProgress struct {
 	IsDone bool `json:"done"`
+	// Unit receives the current copy, which lacks RemainingBytes.
+	Unit           string `json:"unit,omitempty"`
+	RemainingBytes uint64 `json:"remaining_bytes"`
 }
 
 // CloneSnapshotRequest creates all of CloneNames, or none.
@@ -101,7 +113,7 @@ type CloneSnapshotRequest struct {
 	Name       string   `json:"name"`
 	CloneNames []string `json:"clone_names"`
 	// Verifier is as in CreateImageRequest.
-	Verifier uint64 `json:"verifier"`
+	Verifier uint64 `json:"verifier,omitempty"`
 }
 
 // Validate implements config.File.
@@ -120,4 +132,6 @@ type Snapshot struct {
 	SizeBytes  uint64      `json:"size_bytes"`
 	CreateTime time.Time   `json:"create_time"`
 	CloneCount int         `json:"clone_count"`
+	// ContentID is equal in a snapshot and in its imported copies.
+	ContentID base.ContentID `json:"content_id"`
 }

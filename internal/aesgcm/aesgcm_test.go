@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -24,10 +25,10 @@ func TestOutputEqualsThatOfStandardLibrary(t *testing.T) {
 	for length := range 1100 {
 		lengths = append(lengths, length)
 	}
-	for _, length := range lengths {
+	for index, length := range slices.Concat(lengths, lengths) {
 		key, nonce := [KeySize]byte(drawBytes(random, KeySize)), drawBytes(random, NonceSize)
 		plaintext, additionalData := drawBytes(random, length), drawBytes(random, length%3*int(random.Uint64()%300))
-		tested, err := New(key)
+		tested, err := selectCipher(key, index < len(lengths))
 		require.NoError(t, err)
 		standard, err := newStandardCipher(key)
 		require.NoError(t, err)
@@ -74,7 +75,8 @@ func TestOpenRejectsEachFlippedBitAndTruncation(t *testing.T) {
 }
 
 func BenchmarkSeal(b *testing.B) {
-	for name, newCipher := range map[string]func([KeySize]byte) (cipher.AEAD, error){"selected": New, "standard": newStandardCipher} {
+	newAVX2Cipher := func(key [KeySize]byte) (cipher.AEAD, error) { return selectCipher(key, false) }
+	for name, newCipher := range map[string]func([KeySize]byte) (cipher.AEAD, error){"selected": New, "avx2": newAVX2Cipher, "standard": newStandardCipher} {
 		for _, length := range []int{32, 32 << 10} {
 			b.Run(fmt.Sprint(name, "/", length), func(b *testing.B) {
 				aead, err := newCipher([KeySize]byte{})

@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sys/cpu"
+	"github.com/klauspost/cpuid/v2"
 )
 
 const (
@@ -40,28 +40,49 @@ type (
 //go:noescape
 func expandKey(keys *roundKeys)
 
-// xorKeyStreamGroups is GCTR (§6.5) for len(source) bytes, a multiple of groupSize.
-//
 //go:noescape
-func xorKeyStreamGroups(keys *roundKeys, counter *block, destination, source []byte)
+func xorKeyStreamAVX2(keys *roundKeys, counter *block, destination, source []byte)
+
+//go:noescape
+func xorKeyStreamAVX512(keys *roundKeys, counter *block, destination, source []byte)
+
+//go:noescape
+func hashAVX2(keys *hashKeys, state *block, data []byte)
+
+//go:noescape
+func hashAVX512(keys *hashKeys, state *block, data []byte)
+
+// xorKeyStreamGroups is GCTR (§6.5) for len(source) bytes, a multiple of groupSize.
+func (c *vectorCipher) xorKeyStreamGroups(counter *block, destination, source []byte) {
+	if c.usesAVX512 {
+		xorKeyStreamAVX512(&c.roundKeys, counter, destination, source)
+	} else {
+		xorKeyStreamAVX2(&c.roundKeys, counter, destination, source)
+	}
+}
 
 // hashGroups continues GHASH (§6.4) from state with data, whose length is a multiple of groupSize.
-//
-//go:noescape
-func hashGroups(keys *hashKeys, state *block, data []byte)
+func (c *vectorCipher) hashGroups(state *block, data []byte) {
+	if c.usesAVX512 {
+		hashAVX512(&c.hashKeys, state, data)
+	} else {
+		hashAVX2(&c.hashKeys, state, data)
+	}
+}
 
 // vectorCipher has no branch and no memory address that depends on a key or on data.
 type vectorCipher struct {
-	roundKeys roundKeys
-	hashKeys  hashKeys
+	roundKeys  roundKeys
+	hashKeys   hashKeys
+	usesAVX512 bool
 }
 
 // newVectorCipher returns nil if the processor lacks an instruction.
-func newVectorCipher(key [KeySize]byte) cipher.AEAD {
-	if x86 := &cpu.X86; !x86.HasAES || !x86.HasAVX512BW || !x86.HasAVX512VL || !x86.HasAVX512VAES || !x86.HasAVX512VPCLMULQDQ {
+func newVectorCipher(key [KeySize]byte, allowsAVX512 bool) cipher.AEAD {
+	if !cpuid.CPU.Supports(cpuid.AESNI, cpuid.AVX2, cpuid.VAES, cpuid.VPCLMULQDQ) {
 		return nil
 	}
-	c := &vectorCipher{roundKeys: roundKeys{key}}
+	c := &vectorCipher{roundKeys: roundKeys{key}, usesAVX512: allowsAVX512 && cpuid.CPU.Supports(cpuid.AVX512BW, cpuid.AVX512VL)}
 	expandKey(&c.roundKeys)
 	var power block
 	c.xorKeyStream(power[:], power[:], make([]byte, NonceSize), 0)
@@ -121,13 +142,13 @@ func (c *vectorCipher) xorKeyStream(destination, source, nonce []byte, firstCoun
 	binary.BigEndian.PutUint32(counter[NonceSize:], firstCounter)
 	groupedLength := len(source) / groupSize * groupSize
 	if groupedLength > 0 {
-		xorKeyStreamGroups(&c.roundKeys, &counter, destination[:groupedLength], source[:groupedLength])
+		c.xorKeyStreamGroups(&counter, destination[:groupedLength], source[:groupedLength])
 	}
 	if groupedLength < len(source) {
 		var group [groupSize]byte
 		copy(group[:], source[groupedLength:])
 		binary.BigEndian.PutUint32(counter[NonceSize:], firstCounter+uint32(groupedLength/blockSize))
-		xorKeyStreamGroups(&c.roundKeys, &counter, group[:], group[:])
+		c.xorKeyStreamGroups(&counter, group[:], group[:])
 		copy(destination[groupedLength:], group[:])
 	}
 }
@@ -136,7 +157,7 @@ func (c *vectorCipher) xorKeyStream(destination, source, nonce []byte, firstCoun
 func (c *vectorCipher) updateHash(state *block, data []byte) {
 	groupedLength := len(data) / groupSize * groupSize
 	if groupedLength > 0 {
-		hashGroups(&c.hashKeys, state, data[:groupedLength])
+		c.hashGroups(state, data[:groupedLength])
 	}
 	if rest := data[groupedLength:]; len(rest) > 0 {
 		// Leading zero blocks leave a zero state unchanged, so state is added to the first block of rest instead.
@@ -145,7 +166,7 @@ func (c *vectorCipher) updateHash(state *block, data []byte) {
 		copy(padded, rest)
 		subtle.XORBytes(padded, padded, state[:])
 		*state = block{}
-		hashGroups(&c.hashKeys, state, group[:])
+		c.hashGroups(state, group[:])
 	}
 }
 

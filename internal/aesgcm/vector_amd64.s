@@ -2,7 +2,7 @@
 
 #include "textflag.h"
 
-// A Z register holds four blocks, one in each 128-bit lane.
+// A Z register holds four blocks, and a Y register two, one in each 128-bit lane.
 
 DATA byteReversal<>+0(SB)/8, $0x08090a0b0c0d0e0f
 DATA byteReversal<>+8(SB)/8, $0x0001020304050607
@@ -63,10 +63,10 @@ TEXT ·expandKey(SB), NOSPLIT, $0-8
 	VPXORQ      offset(SI), state, state; \
 	VMOVDQU64   state, offset(DI)
 
-// func xorKeyStreamGroups(keys *roundKeys, counter *block, destination, source []byte)
+// func xorKeyStreamAVX512(keys *roundKeys, counter *block, destination, source []byte)
 //
 // Z0-Z3 are the states, Z4 is byteReversal, Z5 four byte-reversed counter blocks, Z6 their step, and Z16-Z26 the round keys.
-TEXT ·xorKeyStreamGroups(SB), NOSPLIT, $0-64
+TEXT ·xorKeyStreamAVX512(SB), NOSPLIT, $0-64
 	MOVQ keys+0(FP), AX
 	MOVQ counter+8(FP), BX
 	MOVQ destination_base+16(FP), DI
@@ -138,10 +138,10 @@ check:
 	VPSHUFD    $0x4e, lower, lower;  \
 	VPTERNLOGD $0x96, Z7, lower, upper
 
-// func hashGroups(keys *hashKeys, state *block, data []byte)
+// func hashAVX512(keys *hashKeys, state *block, data []byte)
 //
 // Z0 is the byte-reversed state, followed by three zero lanes. Z4 is byteReversal, Z5 the polynomial, and Z16-Z19 the keys.
-TEXT ·hashGroups(SB), NOSPLIT, $0-40
+TEXT ·hashAVX512(SB), NOSPLIT, $0-40
 	MOVQ keys+0(FP), AX
 	MOVQ state+8(FP), BX
 	MOVQ data_base+16(FP), SI
@@ -181,6 +181,148 @@ loop:
 	VEXTRACTI128  $1, Y3, X7
 	VPXOR         X7, X3, X0
 	ADDQ          $256, SI
+
+check:
+	SUBQ    $256, CX
+	JGE     loop
+	VPSHUFB X4, X0, X0
+	VMOVDQU X0, (BX)
+	VZEROUPPER
+	RET
+
+#define START_BLOCKS_AVX2(state) \
+	VPSHUFB Y8, Y9, state; \
+	VPADDD  Y10, Y9, Y9;   \
+	VPXOR   Y11, state, state
+
+#define APPLY_KEY_AVX2(instruction, offset) \
+	VBROADCASTI128 offset(AX), Y12; \
+	instruction    Y12, Y0, Y0; \
+	instruction    Y12, Y1, Y1; \
+	instruction    Y12, Y2, Y2; \
+	instruction    Y12, Y3, Y3; \
+	instruction    Y12, Y4, Y4; \
+	instruction    Y12, Y5, Y5; \
+	instruction    Y12, Y6, Y6; \
+	instruction    Y12, Y7, Y7
+
+#define FINISH_BLOCKS_AVX2(state, offset) \
+	VPXOR   offset(SI), state, state; \
+	VMOVDQU state, offset(DI)
+
+// func xorKeyStreamAVX2(keys *roundKeys, counter *block, destination, source []byte)
+//
+// Y0-Y7 are the states, Y8 is byteReversal, Y9 two byte-reversed counter blocks, Y10 their step, and Y11 the first round key.
+TEXT ·xorKeyStreamAVX2(SB), NOSPLIT, $0-64
+	MOVQ keys+0(FP), AX
+	MOVQ counter+8(FP), BX
+	MOVQ destination_base+16(FP), DI
+	MOVQ source_base+40(FP), SI
+	MOVQ source_len+48(FP), CX
+
+	VBROADCASTI128 byteReversal<>(SB), Y8
+	VBROADCASTI128 (BX), Y9
+	VBROADCASTI128 laneIndexes<>+32(SB), Y10
+	VBROADCASTI128 (AX), Y11
+	VPSHUFB        Y8, Y9, Y9
+	VPADDD         laneIndexes<>(SB), Y9, Y9
+	JMP            check
+
+loop:
+	START_BLOCKS_AVX2(Y0)
+	START_BLOCKS_AVX2(Y1)
+	START_BLOCKS_AVX2(Y2)
+	START_BLOCKS_AVX2(Y3)
+	START_BLOCKS_AVX2(Y4)
+	START_BLOCKS_AVX2(Y5)
+	START_BLOCKS_AVX2(Y6)
+	START_BLOCKS_AVX2(Y7)
+	APPLY_KEY_AVX2(VAESENC, 16)
+	APPLY_KEY_AVX2(VAESENC, 32)
+	APPLY_KEY_AVX2(VAESENC, 48)
+	APPLY_KEY_AVX2(VAESENC, 64)
+	APPLY_KEY_AVX2(VAESENC, 80)
+	APPLY_KEY_AVX2(VAESENC, 96)
+	APPLY_KEY_AVX2(VAESENC, 112)
+	APPLY_KEY_AVX2(VAESENC, 128)
+	APPLY_KEY_AVX2(VAESENC, 144)
+	APPLY_KEY_AVX2(VAESENCLAST, 160)
+	FINISH_BLOCKS_AVX2(Y0, 0)
+	FINISH_BLOCKS_AVX2(Y1, 32)
+	FINISH_BLOCKS_AVX2(Y2, 64)
+	FINISH_BLOCKS_AVX2(Y3, 96)
+	FINISH_BLOCKS_AVX2(Y4, 128)
+	FINISH_BLOCKS_AVX2(Y5, 160)
+	FINISH_BLOCKS_AVX2(Y6, 192)
+	FINISH_BLOCKS_AVX2(Y7, 224)
+	ADDQ $256, SI
+	ADDQ $256, DI
+
+check:
+	SUBQ $256, CX
+	JGE  loop
+	VZEROUPPER
+	RET
+
+#define LOAD_BLOCKS_AVX2(offset) \
+	VMOVDQU offset(SI), Y6;  \
+	VMOVDQU offset(AX), Y11; \
+	VPSHUFB Y4, Y6, Y6
+
+#define ADD_PRODUCT_AVX2 \
+	VPCLMULQDQ $0x00, Y11, Y6, Y7;  \
+	VPCLMULQDQ $0x01, Y11, Y6, Y8;  \
+	VPCLMULQDQ $0x10, Y11, Y6, Y9;  \
+	VPCLMULQDQ $0x11, Y11, Y6, Y10; \
+	VPXOR      Y7, Y1, Y1;          \
+	VPXOR      Y8, Y9, Y9;          \
+	VPXOR      Y9, Y2, Y2;          \
+	VPXOR      Y10, Y3, Y3
+
+#define ADD_BLOCKS_AVX2(offset) \
+	LOAD_BLOCKS_AVX2(offset); \
+	ADD_PRODUCT_AVX2
+
+#define REDUCE_AVX2(lower, upper) \
+	VPCLMULQDQ $0x00, Y5, lower, Y7; \
+	VPSHUFD    $0x4e, lower, lower;  \
+	VPXOR      lower, upper, upper;  \
+	VPXOR      Y7, upper, upper
+
+// func hashAVX2(keys *hashKeys, state *block, data []byte)
+//
+// It has the steps and the registers of hashAVX512, except that it loads each key into Y11.
+TEXT ·hashAVX2(SB), NOSPLIT, $0-40
+	MOVQ keys+0(FP), AX
+	MOVQ state+8(FP), BX
+	MOVQ data_base+16(FP), SI
+	MOVQ data_len+24(FP), CX
+
+	VBROADCASTI128 byteReversal<>(SB), Y4
+	VPBROADCASTQ   polynomial<>(SB), Y5
+	VMOVDQU        (BX), X0
+	VPSHUFB        X4, X0, X0
+	JMP            check
+
+loop:
+	VPXOR Y1, Y1, Y1
+	VPXOR Y2, Y2, Y2
+	VPXOR Y3, Y3, Y3
+	ADD_BLOCKS_AVX2(32)
+	ADD_BLOCKS_AVX2(64)
+	ADD_BLOCKS_AVX2(96)
+	ADD_BLOCKS_AVX2(128)
+	ADD_BLOCKS_AVX2(160)
+	ADD_BLOCKS_AVX2(192)
+	ADD_BLOCKS_AVX2(224)
+	LOAD_BLOCKS_AVX2(0)
+	VPXOR Y0, Y6, Y6
+	ADD_PRODUCT_AVX2
+	REDUCE_AVX2(Y1, Y2)
+	REDUCE_AVX2(Y2, Y3)
+	VEXTRACTI128 $1, Y3, X7
+	VPXOR        X7, X3, X0
+	ADDQ         $256, SI
 
 check:
 	SUBQ    $256, CX

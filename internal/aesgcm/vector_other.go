@@ -4,4 +4,4 @@ package aesgcm
 
 import "crypto/cipher"
 
-func newVectorCipher([KeySize]byte) cipher.AEAD { return nil }
+func newVectorCipher([KeySize]byte, bool) cipher.AEAD { return nil }

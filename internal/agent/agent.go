@@ -54,6 +54,7 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	sockets, err := server.listen(settings, node)
 	if err == nil {
 		clientConfig.IsOwnerLive, clientConfig.GetOwnerActivity = attachments.isOwnerLive, attachments.getOwnerActivity
+		clientConfig.OnFileChange = attachments.handleImageChange
 		err = joinCluster(ctx, clientConfig, attachments)
 	}
 	if err == nil {
@@ -71,8 +72,10 @@ func Run(ctx context.Context, settings config.Agent, node *daemon.Node) error {
 	sockets.finishDetaches()
 	server.startAccepting()
 	server.goroutines.Go(func() { attachments.watchStalls(ctx) })
+	server.goroutines.Go(func() { attachments.reportIOPeriodically(ctx) })
 	<-ctx.Done()
 	server.wait()
+	attachments.reportLastIO()
 	attachments.suspend()
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/fencefs/fencefs/internal/agent/blockjob"
 	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/agent/resend"
+	"github.com/fencefs/fencefs/internal/throttle"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -43,23 +44,29 @@ type attachment struct {
 	imageID uint64
 	disk    *vhostDisk // Nil for NBD.
 
-	file        atomic.Pointer[client.File]  // Set once, under mutex.
-	resendTable atomic.Pointer[resend.Table] // Set before file, for a writable shared image.
-	isBarred    atomic.Bool                  // A request was refused permanently, and no write has succeeded since.
-	access      atomic.Uint32                // That of record, for the data path.
-	counters    [len(operationLabels)]requestCounters
-	incarnation uint64      // Of counters.
-	isUnflushed atomic.Bool // That of client.Activity.
-	isClosed    atomic.Bool // The last connection has ended with NBD_CMD_DISC.
-	readOrder   blockjob.ReadOrder
-	pending     pendingRequests
-	faultLog    rate.Sometimes
-	fetchedSize atomic.Pointer[int64]
+	file          atomic.Pointer[client.File]  // Set once, under mutex.
+	resendTable   atomic.Pointer[resend.Table] // Set before file, for a writable shared image.
+	isBarred      atomic.Bool                  // A request was refused permanently, and no write has succeeded since.
+	access        atomic.Uint32                // That of record, for the data path.
+	counters      [len(operationLabels)]requestCounters
+	incarnation   uint64      // Of counters.
+	isUnflushed   atomic.Bool // That of client.Activity.
+	isClosed      atomic.Bool // The last connection has ended with NBD_CMD_DISC.
+	readOrder     blockjob.ReadOrder
+	pending       pendingRequests
+	throttle      throttle.Throttle
+	limitRequests chan struct{}
+	sizeRequests  chan struct{} // For followSize.
+	faultLog      rate.Sometimes
+	fetchedSize   atomic.Pointer[int64]
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
 	// If the leader learned of the guest's exit meanwhile, it would refuse the guest's destination or restore.
 	hasUnreportedStop atomic.Bool
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
+
+	countMutex sync.Mutex
+	countedIO  client.IOCounters // The part of counters that the client has.
 
 	// Changed under both mutex and table.mutex.
 	phase       attachmentPhase
@@ -73,6 +80,7 @@ type attachment struct {
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, incarnation: rand.Uint64() | 1, faultLog: rate.Sometimes{Interval: errorLogInterval}}
+	a.limitRequests, a.sizeRequests = make(chan struct{}, 1), make(chan struct{}, 1)
 	a.access.Store(uint32(record.Access))
 	a.connections.Store(new([]*connection))
 	if record.IsEnding {
@@ -176,7 +184,7 @@ func (a *attachment) openFirstLocked(request openRequest) error {
 		_, err = a.openByVerdictLocked(c, request.options, guest.OpenFresh)
 	}
 	if err == nil && a.disk != nil {
-		err = a.fetchSerialLocked()
+		err = a.fetchIdentityLocked()
 	}
 	if err != nil {
 		return err
@@ -261,9 +269,16 @@ func (a *attachment) openFileLocked(options client.OpenOptions) error {
 }
 
 func (a *attachment) startWatchingLocked() {
+	if a.stopWatching != nil {
+		return
+	}
 	ctx, cancel := context.WithCancel(a.table.ctx)
 	a.stopWatching = cancel
 	go a.watchPeer(ctx)
+	go a.followLimits(ctx)
+	if a.disk == nil {
+		go a.followSize(ctx)
+	}
 }
 
 func (a *attachment) watchPeer(ctx context.Context) {
@@ -278,6 +293,7 @@ func (a *attachment) watchPeer(ctx context.Context) {
 			return
 		}
 	}
+	a.throttle.Suspend() // The image is free only once the last requests have completed.
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.hasPeerExited = true
@@ -325,6 +341,8 @@ func (a *attachment) endLocked() {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
 		}
 		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
+		a.countIO()
+		sendSignal(t.ioReportRequests)
 	}
 	if table := a.resendTable.Load(); table != nil {
 		table.Close()

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/atomicfile"
 )
@@ -27,12 +29,15 @@ import (
 // ends it, or the process could reconnect to another image of the same name.
 // The detach of its socket does, and then a staleClientRecord keeps the process out.
 type attachmentTable struct {
-	ctx     context.Context // Ends with the agent.
-	cluster *client.Client  // Set by resume.
-	records attachmentRecords
-	guests  *guestTable
-	limits  limits
-	logger  *slog.Logger
+	ioReportRequests chan struct{}
+
+	ctx         context.Context // Ends with the agent.
+	cluster     *client.Client  // Set by resume.
+	records     attachmentRecords
+	guests      *guestTable
+	limits      limits
+	stagingPool *semaphore.Weighted
+	logger      *slog.Logger
 	// wasSynced means that the previous agent left no unsynced write.
 	wasSynced bool
 	// killedSources maps a sourceKey to the last client.Activity of an attachment that has ended without NBD_CMD_DISC.
@@ -45,6 +50,7 @@ type attachmentTable struct {
 // loadAttachmentTable reads the records, so that isOwnerLive can answer before the client has joined.
 func loadAttachmentTable(ctx context.Context, records attachmentRecords, guests *guestTable, limits limits, logger *slog.Logger) (*attachmentTable, error) {
 	t := &attachmentTable{ctx: ctx, records: records, guests: guests, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
+	t.ioReportRequests, t.stagingPool = make(chan struct{}, 1), semaphore.NewWeighted(sharedStagingSize)
 	_, markerError := os.Stat(records.getSyncMarkerPath())
 	t.wasSynced = markerError == nil
 	loaded, corruptions, err := records.list()
@@ -162,6 +168,9 @@ func (r attachmentRecords) checkFormerAttachment(key attachmentKey) error {
 func (t *attachmentTable) checkNewAttachment(request openRequest) error {
 	if err := t.records.checkFormerAttachment(request.key); err != nil {
 		return err
+	}
+	if request.connection.isAdopted && request.key.Protocol == ProtocolNBD {
+		return fmt.Errorf("pid %d has a connection of the previous agent to image %q, but no attachment", request.key.Peer.PID, request.key.Image)
 	}
 	if len(t.byKey) >= t.limits.attachmentCount {
 		return fmt.Errorf("the agent has reached its limit of %d attachments", t.limits.attachmentCount)

@@ -35,10 +35,12 @@ type connection struct {
 	opened *attachment
 	// hasSibling means that the attachment has another connection, or has had one since the client closed this one.
 	hasSibling atomic.Bool
+	// reportedSize is the size that an NBD client knows. It is nil during the handshake.
+	reportedSize atomic.Pointer[int64]
 	drainState
 	// overwrittenRanges were modified by siblings during the drain. It is guarded by attachment.submitMutex.
 	overwrittenRanges []base.FileRange
-	// isAdopted means that the keeper has held this vhost-user connection since the previous agent.
+	// isAdopted means that the keeper has held this connection since the previous agent.
 	isAdopted bool
 }
 

@@ -2,11 +2,14 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
+
+	"github.com/fencefs/fencefs/client"
 )
 
 // The control socket carries JSON-RPC calls of controlService. Only root and the agent's user can connect.
@@ -85,6 +88,28 @@ func (s controlService) Detach(request DetachRequest, result *DetachResult) (err
 		return fmt.Errorf("image %q has no such socket on this host", request.Image)
 	}
 	return err
+}
+
+func (s controlService) GetSectorSize(image string, sectorSize *uint32) error {
+	if !s.sockets.server.waitUntilReady() {
+		return context.Cause(s.ctx)
+	}
+	file, err := s.sockets.server.attachments.cluster.Open(s.ctx, image, client.OpenOptions{ReadOnly: true})
+	if err != nil {
+		return explainMissingImage(image, err)
+	}
+	properties, err := file.FetchDiskProperties(s.ctx)
+	*sectorSize = properties.SectorSize
+	return errors.Join(err, file.Close(s.sockets.server.ctx))
+}
+
+func (s controlService) Reconnect(image string, connectionCount *int) error {
+	for _, a := range s.sockets.server.attachments.listAttachments() {
+		if a.key.Image == image && a.disk == nil {
+			*connectionCount += a.disconnectOutdatedClients(s.ctx, func(*connection) bool { return true })
+		}
+	}
+	return nil
 }
 
 func (s controlService) ReportDomain(report DomainReport, _ *struct{}) error {

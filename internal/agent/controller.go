@@ -33,6 +33,18 @@ func (c Controller) Detach(ctx context.Context, request DetachRequest) (result D
 	return result, err
 }
 
+// GetSectorSize returns the image's sector size, or 0 for the default.
+func (c Controller) GetSectorSize(ctx context.Context, image string) (sectorSize uint32, err error) {
+	err = c.call(ctx, "GetSectorSize", image, &sectorSize)
+	return sectorSize, err
+}
+
+// Reconnect ends the NBD connections that have an outdated size of the image, and returns their number.
+func (c Controller) Reconnect(ctx context.Context, image string) (connectionCount int, err error) {
+	err = c.call(ctx, "Reconnect", image, &connectionCount)
+	return connectionCount, err
+}
+
 // ReportDomain passes on a call of libvirt's hook.
 func (c Controller) ReportDomain(ctx context.Context, report DomainReport) error {
 	report.CallTime = report.getCallTime()

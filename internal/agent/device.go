@@ -17,6 +17,8 @@ import (
 	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/cpucache"
+	"github.com/fencefs/fencefs/internal/eventloop"
 	"github.com/fencefs/fencefs/internal/nbd"
 )
 
@@ -26,12 +28,6 @@ const (
 	sizeFetchTimeout = 2 * time.Second
 	// batchCapacity is the number of client requests that a Submit collects without an allocation.
 	batchCapacity = 96
-
-	// A request in several buffers becomes one client request through a staging buffer. Above
-	// maxStagedBufferSize on average, the copy costs more than a command for each buffer.
-	maxStagedBufferSize = 32 << 10
-	// maxStagedSize bounds the staging buffers of one device.
-	maxStagedSize = 8 << 20
 )
 
 var clientOperations = [...]client.Operation{
@@ -47,7 +43,7 @@ type device struct {
 	attachment *attachment
 	file       *client.File
 	errorLog   rate.Sometimes
-	stagedSize atomic.Int64
+	staging    stagingAccount
 	// observeWrite, unless nil, is called before modifying requests.
 	observeWrite func()
 	// mayBeDependent holds for a shared disk until attachment.isDependent has been false.
@@ -56,6 +52,7 @@ type device struct {
 
 func newDevice(a *attachment, observeFirstWrite func()) *device {
 	d := &device{attachment: a, file: a.file.Load(), errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	d.staging.sharedPool = a.table.stagingPool
 	d.mayBeDependent.Store(!d.file.HasAttachment() && !d.file.IsReadOnly())
 	if observeFirstWrite != nil {
 		d.observeWrite = sync.OnceFunc(observeFirstWrite)
@@ -69,7 +66,7 @@ type task struct {
 	pendingRequest
 	device          *device
 	operation, sync client.Request
-	staging         *[]byte // Replaces source.Buffers, unless it is nil.
+	staging         stagingBuffer // Replaces source.Buffers.
 	pendingCount    int
 	err             error
 }
@@ -119,10 +116,19 @@ func (d *device) checkDependentRequests(requests []*block.Request) (isAdmitted b
 	return !isDependent
 }
 
-func (d *device) Submit(requests []*block.Request) {
+func (d *device) Submit(requests []*block.Request) { d.attachment.throttle.Submit(d, requests) }
+
+// Start implements throttle.Sink.
+func (d *device) Start(requests []*block.Request) {
 	if d.attachment.getAccess() == guest.Refused || d.mayBeDependent.Load() && !d.checkDependentRequests(requests) {
 		failRequests(requests, syscall.EIO)
 		return
+	}
+	if len(requests) == 0 {
+		return
+	}
+	if t, ok := requests[0].DeviceState.(*task); ok {
+		cpucache.PrefetchObject(t)
 	}
 	batch, now := make([]*client.Request, 0, batchCapacity), time.Now()
 	if d.observeWrite != nil && slices.ContainsFunc(requests, isModifying) {
@@ -158,8 +164,8 @@ func (t *task) appendOperation(batch []*client.Request) []*client.Request {
 	case len(source.Buffers) == 0:
 	case len(source.Buffers) == 1:
 		operation.Data = source.Buffers[0]
-	case source.Length <= maxStagedBufferSize*int64(len(source.Buffers)) && t.device.stagedSize.Load()+source.Length <= maxStagedSize:
-		operation.Data = t.acquireStaging()
+	case t.acquireStaging():
+		operation.Data = *t.staging.data
 	default:
 		parts, offset := make([]client.Request, len(source.Buffers)), source.Offset
 		for index, buffer := range source.Buffers {
@@ -171,23 +177,21 @@ func (t *task) appendOperation(batch []*client.Request) []*client.Request {
 	return append(batch, operation)
 }
 
-func (t *task) acquireStaging() []byte {
-	t.device.stagedSize.Add(t.source.Length)
-	t.staging = block.AcquireBuffer(int(t.source.Length))
-	if t.source.Operation == block.Write {
-		block.GatherBuffers(*t.staging, t.source.Buffers)
+func (t *task) acquireStaging() (isStaged bool) {
+	t.staging = t.device.staging.acquireBuffer(t.source)
+	if t.staging.data != nil && t.source.Operation == block.Write {
+		block.GatherBuffers(*t.staging.data, t.source.Buffers)
 	}
-	return *t.staging
+	return t.staging.data != nil
 }
 
 // releaseStaging delivers only a successful read, because the buffer has held other images' data.
 func (t *task) releaseStaging() {
 	if t.source.Operation == block.Read && t.err == nil {
-		block.ScatterBuffer(t.source.Buffers, *t.staging)
+		block.ScatterBuffer(t.source.Buffers, *t.staging.data)
 	}
-	block.ReleaseBuffer(t.staging)
-	t.staging = nil
-	t.device.stagedSize.Add(-t.source.Length)
+	t.device.staging.releaseBuffer(t.staging)
+	t.staging = stagingBuffer{}
 }
 
 func (t *task) completeRequest(request *client.Request, err error) {
@@ -196,10 +200,17 @@ func (t *task) completeRequest(request *client.Request, err error) {
 		t.err = err
 	}
 	t.pendingCount--
-	if t.pendingCount > 0 {
-		return
+	switch {
+	case t.pendingCount > 0:
+	case t.staging.data != nil && t.source.Operation == block.Read && t.source.Length >= minBackgroundCopySize:
+		eventloop.StartGoroutine(t.finish)
+	default:
+		t.finish()
 	}
-	if t.staging != nil {
+}
+
+func (t *task) finish() {
+	if t.staging.data != nil {
 		t.releaseStaging()
 	}
 	a := t.device.attachment

@@ -1,12 +1,7 @@
 package agent
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/fencefs/fencefs/internal/block"
 )
 
 var (
@@ -21,29 +16,7 @@ var (
 	socketsMetric     = prometheus.NewDesc("fencefs_agent_image_sockets", "Sockets that serve one image.", nil, nil)
 	memoryMetric      = prometheus.NewDesc("fencefs_agent_request_memory_bytes", "Memory of unanswered requests beyond their connections' allowances.", nil, nil)
 	memoryWaitsMetric = prometheus.NewDesc("fencefs_agent_request_memory_waits_total", "Requests that found the shared memory for requests exhausted.", nil, nil)
-
-	imageLabels         = []string{"image", "operation"}
-	imageRequestsMetric = prometheus.NewDesc("fencefs_agent_image_requests_total", "Block requests answered.", imageLabels, nil)
-	imageBytesMetric    = prometheus.NewDesc("fencefs_agent_image_bytes_total", "Total length of those requests.", imageLabels, nil)
-	imageSecondsMetric  = prometheus.NewDesc("fencefs_agent_image_request_seconds_total", "Total latency of those requests.", imageLabels, nil)
 )
-
-var operationLabels = [...]string{
-	block.Read:        "read",
-	block.Write:       "write",
-	block.Flush:       "sync",
-	block.Discard:     "discard",
-	block.WriteZeroes: "write_zeroes",
-}
-
-// requestCounters accumulates the requests of one command on one attachment.
-type requestCounters struct{ requestCount, byteCount, nanoseconds atomic.Int64 }
-
-func (c *requestCounters) addRequest(length int64, latency time.Duration) {
-	c.requestCount.Add(1)
-	c.byteCount.Add(length)
-	c.nanoseconds.Add(int64(latency))
-}
 
 func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTable) {
 	registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
@@ -70,25 +43,4 @@ func registerMetrics(registry *prometheus.Registry, s *server, sockets *socketTa
 		sendGauge(attachmentsMetric, int64(len(current)))
 		collectImageMetrics(metrics, current)
 	}))
-}
-
-// collectImageMetrics sums over the attachments of each image, and omits unused operations.
-func collectImageMetrics(metrics chan<- prometheus.Metric, attachments []*attachment) {
-	type series struct {
-		description      *prometheus.Desc
-		image, operation string
-	}
-	totals := map[series]float64{}
-	for _, a := range attachments {
-		for command, label := range operationLabels {
-			if counters := &a.counters[command]; counters.requestCount.Load() > 0 {
-				totals[series{imageRequestsMetric, a.key.Image, label}] += float64(counters.requestCount.Load())
-				totals[series{imageBytesMetric, a.key.Image, label}] += float64(counters.byteCount.Load())
-				totals[series{imageSecondsMetric, a.key.Image, label}] += time.Duration(counters.nanoseconds.Load()).Seconds()
-			}
-		}
-	}
-	for s, total := range totals {
-		metrics <- prometheus.MustNewConstMetric(s.description, prometheus.CounterValue, total, s.image, s.operation)
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/agent/guest"
+	"github.com/fencefs/fencefs/internal/agent/qemuargs"
 )
 
 // maxCommandLineSize bounds what the agent reads of a client that it has not admitted yet.
@@ -20,9 +21,6 @@ const maxCommandLineSize = 256 << 10
 
 // systemQEMUPattern matches the names under which distributions install QEMU's system emulator.
 var systemQEMUPattern = regexp.MustCompile(`^(qemu-system-.+|qemu-kvm.*|qemu|kvm)$`)
-
-// liveChannelPattern matches the values of -incoming that name no file, command or descriptor.
-var liveChannelPattern = regexp.MustCompile(`^(defer$|(tcp|unix|vsock|rdma):)`)
 
 // peer is the process at the other end of a connection.
 type peer struct {
@@ -38,6 +36,9 @@ type program struct {
 	channel      guest.Channel // Of the option -incoming.
 	hasVhostDisk bool          // A vhost-user-blk device.
 	uuid         string        // The value of -uuid, in lower case.
+	// mayHaveManyRegions means that its memory may not fit one vhost-user memory table.
+	mayHaveManyRegions bool
+	hasPrivateMemfd    bool // A memory-backend-memfd with share=off.
 }
 
 func getPeerCredentials(conn *net.UnixConn) (credentials *unix.Ucred, err error) {
@@ -98,13 +99,15 @@ func readProgram(pid int) (program, error) {
 // classifyProgram interprets an argument vector, which has at least one element.
 func classifyProgram(arguments []string) (p program) {
 	p.isSystemQEMU = systemQEMUPattern.MatchString(filepath.Base(arguments[0]))
+	p.hasPrivateMemfd = qemuargs.HasPrivateMemfd(arguments) // QEMU may have another name.
 	if !p.isSystemQEMU {
 		return p
 	}
+	p.mayHaveManyRegions = qemuargs.MayHaveManyRegions(arguments)
 	for index, argument := range arguments[:len(arguments)-1] {
 		switch value := strings.ToLower(arguments[index+1]); argument { // QEMU accepts one or two hyphens.
 		case "-incoming", "--incoming":
-			if p.channel = guest.ChannelStream; liveChannelPattern.MatchString(value) {
+			if p.channel = guest.ChannelStream; qemuargs.IsLiveChannel(value) {
 				p.channel = guest.ChannelLive
 			}
 		case "-device", "--device":

@@ -54,8 +54,9 @@ type attachmentRecord struct {
 	IsReadOnly bool `json:"is_read_only,omitempty"`
 	// RequiresConsistentReads is that of the first open's options.
 	RequiresConsistentReads bool `json:"requires_consistent_reads,omitempty"`
-	// HasHashedSerial is that of client.DiskProperties, for vhost-user.
-	HasHashedSerial bool `json:"has_hashed_serial,omitempty"`
+	// HasHashedSerial and SectorSize are those of client.DiskProperties, for vhost-user.
+	HasHashedSerial bool   `json:"has_hashed_serial,omitempty"`
+	SectorSize      uint32 `json:"sector_size,omitempty"`
 	// IsUnplugged means that the process has closed its last vhost-user connection with the rings stopped.
 	IsUnplugged bool `json:"is_unplugged,omitempty"`
 	// IsEnding means that only the detach remains to be done.

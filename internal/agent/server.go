@@ -65,7 +65,7 @@ func (s *server) listen(settings config.Agent, node *daemon.Node) (*socketTable,
 	held := s.keeper.Adopt() // Before a new connection is passed to the keeper.
 	err = sockets.restore()
 	if err == nil {
-		s.adoptConnections(held, sockets)
+		s.adoptConnections(held, sockets, settings.NBDSocket)
 	}
 	return sockets, err
 }
@@ -140,8 +140,13 @@ func (s *server) serveConnection(conn *net.UnixConn, socket *imageSocket) {
 		s.reportRefusal(err)
 		return
 	}
+	c.serveNBD(func() error { return nbd.Serve(s.ctx, c.conn, c, s.memory) })
+}
+
+// serveNBD follows admitConnection.
+func (c *connection) serveNBD(serve func() error) {
 	defer c.releaseSlots()
-	err = nbd.Serve(s.ctx, c.conn, c, s.memory)
+	s, err := c.server, serve()
 	c.finishDrain() // Its handshake may have failed.
 	if s.ctx.Err() != nil {
 		return

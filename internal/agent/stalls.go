@@ -59,6 +59,15 @@ func (p *pendingRequests) remove(r *pendingRequest) {
 	r.older, r.newer = nil, nil
 }
 
+func (p *pendingRequests) getOldestAge() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.oldest == nil {
+		return 0
+	}
+	return time.Since(p.oldest.startTime)
+}
+
 // describeStall returns the log attributes of the requests that are older than stallTimeout, or nil.
 func (p *pendingRequests) describeStall(now time.Time) []any {
 	p.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 )
@@ -152,7 +153,9 @@ func (s *server) serveVhostConnection(conn, channel *net.UnixConn, settings []pr
 	}
 	c, err := s.admitConnection(conn, socket)
 	if err == nil {
-		options := vhostuser.Options{Channel: channel, Settings: settings}
+		// QEMU 7.2 sends no memory slot again on a connection without a handshake, so only a guest that needs slots gets them.
+		hasSlots := !c.peer.isSystemQEMU || c.peer.mayHaveManyRegions
+		options := vhostuser.Options{Channel: channel, Settings: settings, HasMemorySlots: hasSlots, CheckSharing: c.peer.checkSharing}
 		if c.peer.isSystemQEMU {
 			options.Keeper = kept
 			kept.Hold(channel, settings)
@@ -214,12 +217,14 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 		lastStop: vhostuser.StopOrdered, mayBePaused: isReconnection,
 	}
 	options.WereRingsOrdered = a.disk.hadMarker
-	if c.isAdopted && options.Settings == nil {
+	if c.isAdopted && !vhostuser.HasRunningRings(options.Settings) {
 		a.disk.stop.markComplete()
 		options.Bases = a.disk.stop.getRecord().Bases
 	}
-	options.Serial, options.MayHaveOutdatedGuestSize = a.getSerial(), c.peer.channel != guest.ChannelNone
+	options.Serial, options.SectorSize = a.getIdentity()
+	options.MayHaveOutdatedGuestSize, options.SuspendLimits = c.peer.channel != guest.ChannelNone, a.throttle.Suspend
 	options.GetBlockedReadBytes = b.file.BlockedReadBytes
+	options.WorkingSet = slices.Concat(cpucache.ListLines(b), cpucache.ListLines(b.device), cpucache.ListLines(a), cpucache.ListLines(b.file))
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)
 	var watcher sync.WaitGroup

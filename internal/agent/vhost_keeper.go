@@ -3,6 +3,8 @@ package agent
 import (
 	"errors"
 	"net"
+	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +16,7 @@ const keeperSocketName = "keeper.sock"
 
 func newKeeperClient(runtimeDirectory string) *keeper.Client {
 	return &keeper.Client{
+		SocketPath: filepath.Join(runtimeDirectory, keeperSocketName),
 		Dial: func() (*net.UnixConn, error) {
 			return useSocketPath(runtimeDirectory, keeperSocketName, func(path string) (*net.UnixConn, error) {
 				return net.DialUnix("unix", nil, &net.UnixAddr{Name: path})
@@ -60,14 +63,18 @@ func (k keptConnection) holdFiles(channel *net.UnixConn, settings []protocol.Mes
 		defer func() { _ = unix.Close(packed) }()
 		files = append(files, packed)
 	}
-	return k.server.keeper.Hold(files)
+	return k.server.keeper.Hold(files, time.Time{})
 }
 
 func (k keptConnection) Release() { k.server.keeper.Release(getDescriptor(k.conn)) }
 
-// adoptConnections serves the vhost-user connections that the keeper has held since the previous agent.
-func (s *server) adoptConnections(held [][]int, sockets *socketTable) {
+// adoptConnections serves the connections that the keeper has held since the previous agent.
+func (s *server) adoptConnections(held [][]int, sockets *socketTable, sharedSocketPath string) {
 	for _, files := range held {
+		if isNBDHandover(files) {
+			s.goroutines.Go(func() { s.adoptNBDConnection(files, sockets, sharedSocketPath) })
+			continue
+		}
 		var connections [2]*net.UnixConn // The front end's, and its back-end channel if it has one.
 		var settings []protocol.Message
 		var settingsError, err error

@@ -65,6 +65,14 @@ func NewSuccessorHistory(predecessors ...History) History {
 // Includes reports whether a node that has stored id belongs to h. After an upgrade, it may not have learned h.ID yet.
 func (h History) Includes(id HistoryID) bool { return id == h.ID || id == NoHistoryID && h.IsUpgraded }
 
+// GetSigningID returns the id from which the keys of h are derived. An upgrade does not change it.
+func (h History) GetSigningID() HistoryID {
+	if h.IsUpgraded {
+		return NoHistoryID
+	}
+	return h.ID
+}
+
 // IsSameAs reports whether h and other describe one log.
 func (h History) IsSameAs(other History) bool { return h.Includes(other.ID) || other.Includes(h.ID) }
 

@@ -41,13 +41,14 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 		Directory: r.Machine.Directory, UnitDirectory: r.unitDataDirectory,
 		Binary: r.Machine.Binary, Environment: r.Machine.Environment,
 		ServerCount: workload.ServerCount, UnitCount: r.Workload.UnitCount, UnitReplicaCount: r.UnitReplicaCount,
-		UnitSize:        computeUnitSize(r.Workload),
+		UnitSize:       computeUnitSize(r.Workload),
+		SpareSlotCount: r.Workload.SpareSlotCount, HealingTimeout: r.Workload.HealingTimeout.Duration(),
 		FaultInjection:  len(r.Workload.Events) > 0 || r.Machine.ProfileDirectory != "",
 		ConfigureServer: r.ConfigureServer, ConfigureUnit: r.configureUnit,
 		OnUnexpectedExit: func(_ *localcluster.Node, err error) { r.abort(err) },
 	}
-	if r.Workload.HasEvent(workload.SnapshotImages) {
-		options.Environment = append([]string{"FENCEFS_SNAPSHOTS=1"}, options.Environment...)
+	if r.Goal != nil { // The margin covers the usual extension, and a larger unit takes longer to fill with residue.
+		options.UnitSize = computeUnitSize(r.requestedWorkload)
 	}
 	if r.hasSingleThreadedUnits() {
 		options.UnitProcessorCount = 1
@@ -55,7 +56,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	if r.UseAgents {
 		options.AgentCount = r.Workload.HostCount
 	}
-	r.logger.Printf("starting %d servers, %d units and %d agents", options.ServerCount, options.UnitCount, options.AgentCount)
+	r.startPhase("start_cluster", "starting %d servers, %d units and %d agents", options.ServerCount, options.UnitCount, options.AgentCount)
 	if r.cluster, err = localcluster.Open(options); err != nil {
 		return err
 	}
@@ -70,10 +71,12 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, &r.faults, func(ctx context.Context, node *localcluster.Node) {
+	r.injector = nodefault.NewInjector(r.cluster, r.Workload.NewRandom("nodes"), r.logger, &r.faults, func(ctx context.Context, node *localcluster.Node, unitName string) {
 		r.meter.sampleLocalNode(ctx, node)
-		r.markImagesInvolved(ctx, r.imagesByUnit[node.Unit]...)
+		r.markImagesInvolved(ctx, r.imagesByUnit[unitName]...)
 	})
+	r.injector.WaitBeforeHealing = r.waitBeforeHealing
+	defer r.lowerUnitPriority()
 	return r.cluster.Start(ctx)
 }
 

@@ -37,7 +37,7 @@ func (r *runner) runHostFault(ctx context.Context, event workload.Event, victims
 		}
 	}
 	for _, victim := range victims {
-		r.startTask(func() error { return r.disableHost(ctx, event, victim, destinations) })
+		r.startEventTask(func() error { return r.disableHost(ctx, event, victim, destinations) })
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (r *runner) disableHost(ctx context.Context, event workload.Event, victim i
 		return err
 	}
 	startTakeovers()
-	if err := wait.UntilTime(ctx, event.GetHealTime(r.endTime)); err != nil {
+	if err := errors.Join(wait.UntilTime(ctx, event.GetHealTime(r.endTime)), r.waitBeforeHealing(ctx)); err != nil {
 		return err
 	}
 	r.logger.Printf("end of %s: %s", event.Action, getHostName(victim))

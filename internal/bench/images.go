@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ import (
 )
 
 func (r *runner) setUpImages(ctx context.Context) error {
-	r.logger.Printf("creating %d images", r.Workload.ImageCount)
+	r.startPhase("create", "creating %d images", r.Workload.ImageCount)
 	err := r.forEachImage(func(created *image) error { return r.createImage(ctx, created) })
 	if err == nil {
 		err = r.ageImages(ctx)
@@ -24,7 +25,7 @@ func (r *runner) setUpImages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.logger.Print("prefilling")
+	r.startPhase("prefill", "prefilling")
 	owners := r.chooseFirstOwners()
 	return r.forEachImage(func(created *image) error {
 		return r.startImage(ctx, created, owners[created.Index], host.Prefill, host.Start)
@@ -144,7 +145,7 @@ func (r *runner) closeImage(ctx context.Context, claimed *image) error {
 
 // closeImages stops all images at once, because the latency of their last syncs is measured.
 func (r *runner) closeImages(ctx context.Context) error {
-	r.logger.Print("syncing and closing")
+	r.startPhase("close", "syncing and closing")
 	if err := forEachConcurrently(r.placement.images, func(_ int, running *image) error {
 		_, err := r.executeVerbs(ctx, running.owner, host.Stop)
 		return err
@@ -156,7 +157,7 @@ func (r *runner) closeImages(ctx context.Context) error {
 
 // readBackImages reads each image on the host after its last owner, and then its snapshots.
 func (r *runner) readBackImages(ctx context.Context) error {
-	r.logger.Print("reading back")
+	r.startPhase("read_back", "reading back")
 	return r.forEachImage(func(written *image) error {
 		reader, err := r.openImage(ctx, written, (written.owner.HostIndex+1)%r.Workload.HostCount, host.OpenReadOnly)
 		if err == nil {
@@ -174,7 +175,7 @@ func (r *runner) readBackImages(ctx context.Context) error {
 // are identical, and that no space has leaked.
 func (r *runner) removeImages(ctx context.Context) error {
 	deleteAll := func(ctx context.Context) error {
-		r.logger.Print("deleting the images")
+		r.startPhase("delete", "deleting the images")
 		return r.forEachImage(func(deleted *image) error { return r.deleteImage(ctx, deleted) })
 	}
 	switch {
@@ -207,7 +208,11 @@ func (r *runner) compareReplicas(ctx context.Context) error {
 	if r.UnitReplicaCount < 2 {
 		return nil
 	}
-	return forEachConcurrently(slices.Collect(slices.Chunk(r.cluster.Units, r.UnitReplicaCount)), func(_ int, pair []*localcluster.Node) error {
+	replicasByUnit, err := r.injector.ListReplicas(ctx)
+	if err != nil {
+		return err
+	}
+	return forEachConcurrently(slices.Collect(maps.Values(replicasByUnit)), func(_ int, pair []*localcluster.Node) error {
 		defer r.reportProgress()
 		return nodefault.WaitUntilEqual(ctx, pair[0], pair[1])
 	})

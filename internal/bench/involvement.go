@@ -13,7 +13,7 @@ func (r *runner) loadHomeUnits(ctx context.Context) error {
 	if r.cluster == nil {
 		return nil
 	}
-	listed, err := admin.ListImages.Call(ctx, r.admin, admin.Empty{})
+	listed, err := admin.ListImages.Call(ctx, r.admin, admin.ListImagesRequest{})
 	if err != nil {
 		return fmt.Errorf("list images: %w", err)
 	}

@@ -89,7 +89,7 @@ func (r *runner) startHosts(ctx context.Context) error {
 			return err
 		}
 	}
-	r.logger.Printf("starting %d hosts", r.Workload.HostCount)
+	r.startPhase("start_hosts", "starting %d hosts", r.Workload.HostCount)
 	return r.forEachMachine(func(index int, machine host.Remote) error {
 		assignment, err := r.buildAssignment(index)
 		if err != nil {
@@ -144,6 +144,7 @@ func (r *runner) executeCommand(ctx context.Context, command host.Command) (host
 	if err != nil {
 		return reply, fmt.Errorf("%s: %s %s: %w", getHostName(command.HostIndex), command.Verb, command.Image.Name, err)
 	}
+	r.phases.recordCommand(command.HostIndex, time.Now())
 	r.reportProgress()
 	return reply, nil
 }

@@ -19,6 +19,8 @@ type Options struct {
 	Workload *workload.Workload
 	// Search, if set, replaces the rate of Workload by a search for the highest one.
 	Search *SearchOptions
+	// Goal, if set, extends a run without a Search until it has reached a state.
+	Goal *Goal
 	// Directory and UnitDirectory are where the run creates its temporary directories.
 	Directory, UnitDirectory string
 	// KeepLogs keeps the logs of a run that passed. Those of a failed run are always kept.
@@ -77,6 +79,8 @@ func (o *Options) validate() error {
 		return errors.New("--unit-engine needs a cluster that the run starts itself")
 	case w.UnitSpaceRatio > 0 && !o.startsCluster():
 		return errors.New("unit_space_ratio needs a cluster that the run starts itself; set it to 0")
+	case w.SpareSlotCount > 0 && !o.startsCluster():
+		return errors.New("spare_slots needs a cluster that the run starts itself; set it to 0")
 	case o.UseVhostUser && !o.startsCluster() && len(o.Machine.VhostUserAgents)+len(o.Machine.PeerURLs) == 0:
 		return errors.New("--interface vhost-user on a running cluster needs --agent-config")
 	case o.UseAgents && !o.startsCluster() && !o.Machine.BypassesClient():

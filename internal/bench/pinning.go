@@ -2,8 +2,12 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/bench/affinity"
 	"github.com/fencefs/fencefs/internal/bench/wait"
@@ -18,7 +22,21 @@ func (r *runner) pinsHosts() bool {
 // hasSingleThreadedUnits reports whether each unit's share is about one core,
 // and one thread can do its work because it waits for no disk.
 func (r *runner) hasSingleThreadedUnits() bool {
-	return store.IsMemoryBacked(r.unitDataDirectory) && r.pinsHosts() && 2*r.Workload.UnitCount >= runtime.NumCPU()
+	return store.IsMemoryBacked(r.unitDataDirectory) && (r.pinsHosts() && 2*r.Workload.UnitCount >= runtime.NumCPU() || r.hasCrowdOfUnits())
+}
+
+func (r *runner) hasCrowdOfUnits() bool { return r.Workload.UnitCount >= 4*max(8, runtime.NumCPU()) }
+
+// lowerUnitPriority keeps hundreds of units from starving the servers, which have their own machines in such a cluster.
+func (r *runner) lowerUnitPriority() {
+	const niceValue = 10
+	for _, unit := range r.cluster.Units {
+		if pid := unit.PID(); pid != 0 && r.hasCrowdOfUnits() {
+			// A session has its own scheduling group where the kernel has those (sched(7)). A failure only keeps the priority.
+			_ = unix.Setpriority(unix.PRIO_PGRP, pid, niceValue)
+			_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, niceValue), 0)
+		}
+	}
 }
 
 // pinProcesses balances the single-threaded processes over the cores during the load.

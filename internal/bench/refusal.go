@@ -2,9 +2,11 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/bench/host"
+	"github.com/fencefs/fencefs/internal/bench/nodefault"
 )
 
 // getClientName returns the name by which the servers know a host.
@@ -15,9 +17,9 @@ func (r *runner) getClientName(hostIndex int) string {
 	return getHostName(hostIndex)
 }
 
-// hasMemberFault reports whether a host that has claimed open as a guest has had a fault since startTime.
+// hasMemberFault reports whether a host that has claimed open as a guest, or its link to the leader, has had a fault since startTime.
 func (r *runner) hasMemberFault(claimed *image, startTime time.Time) bool {
-	names := []string{r.getClientName(claimed.owner.HostIndex)}
+	names := []string{nodefault.LeaderLinks, r.getClientName(claimed.owner.HostIndex)}
 	for _, predecessor := range claimed.predecessors {
 		names = append(names, r.getClientName(predecessor.HostIndex))
 	}
@@ -29,7 +31,7 @@ func (r *runner) hasMemberFault(claimed *image, startTime time.Time) bool {
 func (r *runner) checkRefusal(claimed *image, destination host.Attachment, startTime time.Time) error {
 	names := []string{r.getClientName(destination.HostIndex)}
 	if r.cluster != nil {
-		for _, unit := range r.cluster.Units {
+		for _, unit := range slices.Concat(r.cluster.Units, r.cluster.Spares) {
 			names = append(names, unit.Name)
 		}
 	}

@@ -52,9 +52,23 @@ type Result struct {
 		IntervalSeconds      float64   `json:"interval_s"`
 		SavedWritesPerSecond []float64 `json:"saved_writes_per_s"`
 	} `json:"timeline"`
+	Phases []Phase      `json:"phases"`
+	Hosts  []HostResult `json:"hosts"`
 	// Search is set by a search. The other measurements are then those of its last step.
 	Search   *SearchResult      `json:"search,omitempty"`
 	Workload *workload.Workload `json:"workload"`
+}
+
+// HostResult is one host's part of the measured period.
+type HostResult struct {
+	SavedWritesPerSecond float64 `json:"saved_writes_per_s"`
+	SyncLatency          Latency `json:"sync_latency_ms"`
+}
+
+func summarizeHost(statistics *load.Statistics, period load.Period) HostResult {
+	syncLatency := statistics.Sync
+	syncLatency.Add(&statistics.InvolvedSync)
+	return HostResult{float64(statistics.SavedWriteCount) / period.Duration().Seconds(), summarizeLatency(&syncLatency)}
 }
 
 // Latency summarizes a distribution, in milliseconds.
@@ -77,6 +91,7 @@ func summarizeLatency(histogram *load.Histogram) Latency {
 
 // buildResult collects and checks the records of all hosts and units. A failure that ended the run early counts as an unexpected error.
 func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error) {
+	phases := r.phases.listPhases(time.Now())
 	r.logger.Print("checking the history")
 	records := make([]host.Record, r.Workload.HostCount)
 	if err := forEachIndex(len(records), 2*len(r.machines), func(index int) (err error) {
@@ -88,12 +103,13 @@ func (r *runner) buildResult(ctx context.Context, failure error) (*Result, error
 	}); err != nil {
 		return nil, errors.Join(failure, err)
 	}
-	result := &Result{Workload: r.requestedWorkload, Search: r.searchResult, UnitFilesystem: getFilesystemType(r.unitDataDirectory)}
+	result := &Result{Workload: r.requestedWorkload, Phases: phases, Search: r.searchResult, UnitFilesystem: getFilesystemType(r.unitDataDirectory)}
 	var all load.Statistics
 	var uninvolvedSync load.Histogram
 	var journals [][]byte
 	for index, record := range records {
 		journals = append(journals, record.Journal)
+		result.Hosts = append(result.Hosts, summarizeHost(record.Statistics, r.period))
 		if all.Add(record.Statistics); !r.placement.getHost(index).isInvolved {
 			uninvolvedSync.Add(&record.Statistics.Sync)
 		}

@@ -38,7 +38,7 @@ const (
 
 type runner struct {
 	Options
-	// requestedWorkload differs from Workload only in a search, which extends that.
+	// requestedWorkload differs from Workload only with a Search or a Goal, which extend that.
 	requestedWorkload *workload.Workload
 	logger            *log.Logger
 	hostVictims       [][]int // By event.
@@ -56,6 +56,7 @@ type runner struct {
 	machines          []host.Remote
 	localMachine      sync.WaitGroup
 	meter             meter
+	phases            phaseTimer
 	placement         *placement
 	imagesByUnit      map[string][]int // Image indexes by the name of the first home unit.
 	// origin is the end of the warm-up, and endTime the end of the load.
@@ -66,6 +67,8 @@ type runner struct {
 	diskSpaceRatio float64
 	// tasks holds the goroutines of the load phase.
 	tasks errgroup.Group
+	// eventTasks holds those that inject and heal the events.
+	eventTasks sync.WaitGroup
 }
 
 // Run executes a workload. It returns an error if a promise was broken or the
@@ -81,6 +84,8 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	}
 	if r.Search != nil {
 		r.Workload = r.Search.extendWorkload(*r.Workload)
+	} else if r.Goal != nil {
+		r.Workload = extendForGoal(*r.Workload)
 	}
 	err = r.useDirectory(func() (err error) {
 		result, err = r.runPhases(ctx)
@@ -159,9 +164,9 @@ func (r *runner) reportProgress() { r.watchdog.Reset(max(0, time.Until(r.endTime
 // runLoad runs the warm-up and the measured period, and waits until every
 // fault is healed and every image has a running owner.
 func (r *runner) runLoad(ctx context.Context) error {
-	w := r.Workload
+	w := r.requestedWorkload
 	r.origin = time.Now().Add(startDelay + w.Warmup.Duration())
-	r.endTime, r.period = r.origin.Add(w.Duration.Duration()), load.Period{End: w.Duration.Duration()}
+	r.endTime, r.period = r.origin.Add(r.Workload.Duration.Duration()), load.Period{End: w.Duration.Duration()}
 	r.reportProgress()
 	if err := r.forEachMachine(func(_ int, machine host.Remote) error { return machine.StartLoad(ctx, r.origin) }); err != nil {
 		return err
@@ -171,7 +176,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	r.startTask(func() error { return r.pinProcesses(loadContext) })
 	r.startTask(func() error { return r.runMigrations(ctx, loadContext) })
 	if r.Search != nil {
-		r.logger.Printf("searching for the highest rate with a sync p99 of at most %v", r.Search.SyncP99Limit)
+		r.startPhase("load", "searching for the highest rate with a sync p99 of at most %v", r.Search.SyncP99Limit)
 		r.startTask(func() error {
 			defer endLoad()
 			return r.searchRate(ctx)
@@ -180,14 +185,22 @@ func (r *runner) runLoad(ctx context.Context) error {
 		r.endTime = time.Now()
 		return err
 	}
-	r.logger.Printf("running for %v s after %v s of warm-up", w.Duration, w.Warmup)
+	r.startPhase("load", "running for %v s after %v s of warm-up", w.Duration, w.Warmup)
 	r.startTask(func() error { return r.measureUsage(ctx) })
 	r.startTask(func() error { return r.measureDiskSpace(ctx) })
 	r.startTask(func() error { return r.writeProfiles(ctx) })
 	for index := range w.Events {
-		r.startTask(func() error { return r.runEvent(ctx, index) })
+		r.startEventTask(func() error { return r.runEvent(ctx, index) })
 	}
-	return r.tasks.Wait()
+	if r.Goal != nil {
+		r.startTask(func() error {
+			defer endLoad()
+			return r.waitForGoal(ctx)
+		})
+	}
+	err := r.tasks.Wait()
+	r.endTime = time.Now()
+	return err
 }
 
 // startTask runs task concurrently. Its failure aborts the run.

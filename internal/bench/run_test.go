@@ -52,16 +52,25 @@ func TestMachinesShareARunningClusterAndCleanUp(t *testing.T) {
 	if expected := uint64(12 << 20 / 512); result.VerifiedSectorCount < expected {
 		t.Errorf("%d sectors were verified, expected at least the %d of the working sets", result.VerifiedSectorCount, expected)
 	}
-	if images := testcluster.CallAdmin(cluster, admin.ListImages, admin.Empty{}); len(images) > 0 {
+	if images := testcluster.CallAdmin(cluster, admin.ListImages, admin.ListImagesRequest{}); len(images) > 0 {
 		t.Errorf("the run left %d images", len(images))
 	}
-	for _, host := range testcluster.CallAdmin(cluster, admin.ListHosts, admin.Empty{}) {
+	for _, host := range testcluster.CallAdmin(cluster, admin.ListHosts, admin.Page{}) {
 		if strings.HasPrefix(host.Name, "bench-host") && len(host.Keys) > 0 {
 			t.Errorf("the run left the keys %v of %s", host.Keys, host.Name)
 		}
 	}
 	if entries, err := os.ReadDir(options.Directory); err != nil || len(entries) > 0 {
 		t.Errorf("the run left the files %v (error: %v)", entries, err)
+	}
+}
+
+func TestSpareSlotsReplaceADestroyedAndARestartedReplica(t *testing.T) {
+	const events = `events=[{"action": "destroy_unit_replica"}, {"at_s": 4, "action": "kill_unit", "duration_s": 5}]`
+	options := newTestOptions(t, "units=1", "duration_s=10", "spare_slots=2", "healing_timeout_s=2", events)
+	options.UnitReplicaCount, options.Machine.Binary = 2, testcluster.BuildBinary(t)
+	if result, err := Run(t.Context(), options); err != nil || result.LandingCount == 0 {
+		t.Fatalf("%v: %+v", err, result)
 	}
 }
 

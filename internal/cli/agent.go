@@ -31,7 +31,7 @@ A guest gets a vhost-user-blk or NBD socket for its own image from
 'attach' or from the libvirt hook.`,
 		Example: "  fencefs agent --config /etc/fencefs/host0/config.toml",
 	}
-	command.AddCommand(newAgentAttachCommand(), newAgentDetachCommand(), newLibvirtHookCommand(), newKeeperCommand(), newSaveWatchCommand())
+	command.AddCommand(newAgentAttachCommand(), newAgentDetachCommand(), newAgentReconnectCommand(), newLibvirtHookCommand(), newKeeperCommand(), newSaveWatchCommand())
 	settings := config.NewAgent()
 	return newDaemonCommand(command, &settings, func() error {
 		return runDaemon(command, pki.RoleHost, settings.Node, settings, agent.Run)

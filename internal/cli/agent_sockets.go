@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -55,6 +56,16 @@ func newAgentControlCommand(command *cobra.Command, run func(context.Context, []
 	return command
 }
 
+// newAgentImageCommand completes a command that makes one agent act on the image in its argument.
+func newAgentImageCommand(command *cobra.Command, run func(ctx context.Context, controller agent.Controller, image string) error) *cobra.Command {
+	return newAgentControlCommand(command, func(ctx context.Context, agents []config.Agent, arguments []string) error {
+		if len(agents) != 1 {
+			return newUsageError(command, fmt.Errorf("--config FILE is required, since %d readable files %s configure an agent", len(agents), installedConfigPattern))
+		}
+		return run(ctx, agent.Controller{Settings: agents[0]}, arguments[0])
+	})
+}
+
 // socketFlags are the flags that attach and detach share.
 type socketFlags struct {
 	isNBD, isIncoming, isReadOnly bool
@@ -68,11 +79,8 @@ func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(conte
 	command.Flags().BoolVar(&flags.isReadOnly, "read-only", false, "the read-only socket")
 	command.Flags().StringVar(&flags.domain, "domain", "", "the socket of the running libvirt domain with this `UUID`")
 	command.MarkFlagsMutuallyExclusive("incoming", "read-only")
-	return newAgentControlCommand(command, func(ctx context.Context, agents []config.Agent, arguments []string) error {
-		if len(agents) != 1 {
-			return newUsageError(command, fmt.Errorf("--config FILE is required, since %d readable files %s configure an agent", len(agents), installedConfigPattern))
-		}
-		socket := agent.Socket{Image: arguments[0], Domain: flags.domain}
+	return newAgentImageCommand(command, func(ctx context.Context, controller agent.Controller, image string) error {
+		socket := agent.Socket{Image: image, Domain: flags.domain}
 		if !flags.isNBD {
 			socket.Protocol = agent.ProtocolVhostUser
 		}
@@ -81,7 +89,7 @@ func newSocketCommand(command *cobra.Command, flags *socketFlags, run func(conte
 		} else if flags.isReadOnly {
 			socket.Role = agent.RoleReadOnly
 		}
-		return run(ctx, agent.Controller{Settings: agents[0]}, socket)
+		return run(ctx, controller, socket)
 	})
 }
 
@@ -94,10 +102,13 @@ func newAgentAttachCommand() *cobra.Command {
 the user of --user, or else the first member of the agent's group that connects.
 Under libvirt, the package's hook does this when a domain starts.`,
 		Example: `  fencefs agent attach vm1 --config /etc/fencefs/host0/config.toml
-  fencefs agent attach vm1 --nbd --user qemu-vm1`,
+  fencefs agent attach vm1 --nbd --user qemu-vm1
+  fencefs agent attach data1 --domain "$(virsh domuuid vm1)" --user libvirt-qemu --xml --target vdb > disk.xml`,
 	}
 	var flags socketFlags
 	userName := command.Flags().String("user", "", "the name or number of the `USER` that runs the guest")
+	printsXML := command.Flags().Bool("xml", false, "print libvirt's <disk> element instead of the path")
+	target := command.Flags().String("target", "vda", "the `DEVICE` name in the element of --xml")
 	return newSocketCommand(command, &flags, func(ctx context.Context, controller agent.Controller, socket agent.Socket) (err error) {
 		if *userName != "" {
 			socket.UserID, err = agent.LookUpUserID(*userName)
@@ -105,9 +116,48 @@ Under libvirt, the package's hook does this when a domain starts.`,
 				return fmt.Errorf("--user %w", err)
 			}
 		}
-		path, err := controller.Attach(ctx, socket)
+		var output string
+		switch {
+		case *printsXML:
+			output, err = attachForLibvirt(ctx, controller, socket, *target)
+		case command.Flags().Changed("target"):
+			err = newUsageError(command, errors.New("--target needs --xml"))
+		default:
+			output, err = controller.Attach(ctx, socket)
+		}
 		if err == nil {
-			fmt.Fprintln(command.OutOrStdout(), path)
+			fmt.Fprintln(command.OutOrStdout(), output)
+		}
+		return err
+	})
+}
+
+// attachForLibvirt returns the <disk> element of the new socket.
+func attachForLibvirt(ctx context.Context, controller agent.Controller, socket agent.Socket, target string) (element string, err error) {
+	var sectorSize uint32
+	err = libvirt.CheckDiskElement(socket.Image, target)
+	if err == nil && socket.Protocol == agent.ProtocolNBD {
+		sectorSize, err = controller.GetSectorSize(ctx, socket.Image)
+	}
+	if err == nil {
+		socket.Path, err = controller.Attach(ctx, socket)
+	}
+	return libvirt.FormatDiskElement(socket, target, sectorSize), err
+}
+
+func newAgentReconnectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "reconnect NAME",
+		Short: "Make the NBD clients of a grown image reconnect, so that they learn its size",
+		Long: `The agent does this by itself for a disk with reconnect-delay on QEMU's command
+line. Run it on the hypervisor for a hot-plugged disk. A client without
+reconnect-delay gets I/O errors.`,
+		Example: "  fencefs agent reconnect vm1",
+	}
+	return newAgentImageCommand(command, func(ctx context.Context, controller agent.Controller, image string) error {
+		connectionCount, err := controller.Reconnect(ctx, image)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "ended %d connections with an outdated size of image %q\n", connectionCount, image)
 		}
 		return err
 	})
@@ -156,7 +206,7 @@ func newSaveWatchCommand() *cobra.Command {
 func newKeeperCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    keeper.CommandName,
-		Short:  "Keep the connections of paused guests open while the agent restarts",
+		Short:  "Keep the connections of guests open while the agent restarts",
 		Hidden: true,
 		Args:   checkArguments,
 		RunE:   func(*cobra.Command, []string) error { return keeper.Run() },

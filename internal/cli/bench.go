@@ -44,7 +44,7 @@ vhost-user-blk back end or iSCSI target.
 Presets: ` + strings.Join(workload.ListPresets(), ", "),
 		Example: `  fencefs bench --workload smoke
   fencefs bench --workload curlew-peak --unit-dir /dev/shm --set duration_s=10 --json result.json
-  fencefs bench --workload curlew-peak --find-rate --interface vhost-user --unit-replicas 2 --unit-engine log --unit-dir /dev/shm
+  fencefs bench --workload curlew-peak --find-rate --interface vhost-user --unit-replicas 2 --unit-engine ring --unit-dir /dev/shm
   fencefs bench --workload curlew-peak --config admin.toml --machines 4 --listen :7000
   fencefs bench --config admin.toml --join load1:7000`,
 		Args: checkArguments,
@@ -61,7 +61,7 @@ Presets: ` + strings.Join(workload.ListPresets(), ", "),
 	flags.StringVar(&f.Directory, "dir", "", "`DIR` for server state and logs (default: the temporary directory)")
 	flags.StringVar(&f.UnitDirectory, "unit-dir", "", "`DIR` for unit files (default: --dir)")
 	flags.IntVar(&f.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
-	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: log, as on disks, in-place or ring (default: in-place on tmpfs, else log)")
+	flags.StringVar((*string)(&f.UnitEngine), "unit-engine", "", "the units' store `ENGINE`: ring, as on disks, in-place or log (default: in-place on tmpfs, else ring)")
 	flags.StringVar(&f.interfaceName, "interface", "client", "client for the Go package, or nbd or vhost-user for an agent per host")
 	flags.StringVar(&f.resultPath, "json", "", "write the result to `FILE` as JSON; - is standard output")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 1, "hosts that share a process")

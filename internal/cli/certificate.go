@@ -89,13 +89,20 @@ the next stage, and no connection fails.`,
 
 func (s *session) reissueCredentials(names []string, lifetime time.Duration) error {
 	identities, err := s.selectIdentities(names)
+	if err != nil {
+		return err
+	}
 	for _, identity := range identities {
 		if err := s.directory.IssueCredentials(identity, lifetime); err != nil {
 			return err
 		}
 		fmt.Fprintln(s.stdout, s.directory.CredentialsPath(identity.Name))
 	}
-	return err
+	description, err := s.loadDescription()
+	if err != nil {
+		return err
+	}
+	return s.directory.WriteBundles(description)
 }
 
 // selectIdentities returns the identities called names, or all of them if names is empty.

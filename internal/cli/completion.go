@@ -18,7 +18,7 @@ var (
 )
 
 // newNameCompleter completes a command's first argument from a listing of the cluster.
-func newNameCompleter[Item any](endpoint admin.Endpoint[admin.Empty, []Item], getName func(Item) string) cobra.CompletionFunc {
+func newNameCompleter[Request, Item any](endpoint admin.Endpoint[Request, []Item], getName func(Item) string) cobra.CompletionFunc {
 	return func(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 		s, err := openSession(command, arguments)
 		if err != nil || len(arguments) > 0 {
@@ -26,7 +26,7 @@ func newNameCompleter[Item any](endpoint admin.Endpoint[admin.Empty, []Item], ge
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 		defer cancel()
-		items, err := endpoint.Call(ctx, s.client, admin.Empty{})
+		items, err := newFetcher(endpoint)(ctx, s)
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveError
 		}

@@ -180,11 +180,11 @@ func evacuateHost(ctx context.Context, client *admin.Client, source string, dest
 
 // planEvacuation returns a move or a refusal for each image of source.
 func planEvacuation(ctx context.Context, client *admin.Client, source string, destinations []string) (moves []admin.MoveImageRequest, refusals []error, err error) {
-	images, err := admin.ListImages.Call(ctx, client, admin.Empty{})
+	images, err := admin.ListImages.Call(ctx, client, admin.ListImagesRequest{})
 	if err != nil {
 		return nil, nil, err
 	}
-	hosts, err := admin.ListHosts.Call(ctx, client, admin.Empty{})
+	hosts, err := admin.ListHosts.Call(ctx, client, admin.Page{})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -221,7 +221,7 @@ func listGuestHosts(image admin.Image, source string, destinations []string, hos
 }
 
 func requireHosts(ctx context.Context, client *admin.Client, names []string) error {
-	hosts, err := admin.ListHosts.Call(ctx, client, admin.Empty{})
+	hosts, err := admin.ListHosts.Call(ctx, client, admin.Page{})
 	if err != nil {
 		return err
 	}

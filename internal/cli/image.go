@@ -21,7 +21,7 @@ func newImageCommand() *cobra.Command {
 	for _, command := range []*cobra.Command{
 		newImageInfoCommand(), newImageResizeCommand(), newImageRenameCommand(), newImageDeleteCommand(),
 		newImageExportCommand(), newImageMoveCommand(), newImageRelocateCommand(), newImagePinCommand(), newImageUnpinCommand(),
-		newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageUsageCommand(), newImageFlattenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
+		newImageLimitCommand(), newImageAllowRestoreCommand(), newImageChildrenCommand(), newImageUsageCommand(), newImageFlattenCommand(), newImageDiffCommand(), newImageExportDiffCommand(),
 	} {
 		command.ValidArgsFunction = completeImageName
 		parent.AddCommand(command)
@@ -34,6 +34,10 @@ func addSizeFlag(command *cobra.Command) *config.Size {
 	command.Flags().VarP(size, "size", "s", "image size, such as 40GiB (required)")
 	requireFlag(command, "size")
 	return size
+}
+
+func addSectorSizeFlag(command *cobra.Command, sectorSize *uint32) {
+	command.Flags().Uint32Var(sectorSize, "sector-size", 0, "logical block size that a vhost-user guest sees, 512 or 4096 (default 512)")
 }
 
 func addForceFlag(command *cobra.Command) *bool {
@@ -54,6 +58,7 @@ func newImageCreateCommand() *cobra.Command {
 	flags.BoolVar(&request.IsPinned, "pinned", false, "pin the image to the first host that writes it")
 	flags.BoolVar(&request.IsStriped, "striped", false, "spread the image over all units, for a load that saturates one")
 	flags.Var((*config.Size)(&request.ExtentSizeBytes), "extent-size", "allocation granularity, a power of two (default 4MiB)")
+	addSectorSizeFlag(command, &request.SectorSizeBytes)
 	return newChangeCommand(command, admin.CreateImage, func(arguments []string) admin.CreateImageRequest {
 		request.Name, request.SizeBytes = arguments[0], uint64(*size)
 		return request
@@ -103,6 +108,8 @@ func printImageDetails(t *table, image admin.ImageDetails) {
 	t.addRow("Units:", strings.Join(image.Units, ", "))
 	t.addRow("Holder:", describeHolder(image.Image))
 	t.addRow("Pinned to:", describePin(image.Image))
+	t.addRow("Sector size:", image.SectorSizeBytes)
+	addLimitRows(t, image.Limits)
 	for _, attachment := range image.Attachments {
 		t.addRow("Attachment:", fmt.Sprintf("%d on %s (%s)", attachment.ID, attachment.Host, attachment.State))
 	}

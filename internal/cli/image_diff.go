@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/transfer"
 )
 
@@ -41,8 +41,22 @@ func (s *session) runWithDifference(ctx context.Context, name, fromSnapshot stri
 		if version.IsSnapshot {
 			imageName, d.header.ToSnapshot = admin.SplitSnapshotName(name)
 		}
+		snapshots, err := admin.ListSnapshots.Call(ctx, s.client, admin.ListSnapshotsRequest{Name: imageName})
+		if err != nil {
+			return err
+		}
+		image, err := admin.GetImage.Call(ctx, s.client, admin.NameRequest{Name: imageName})
+		if err != nil {
+			return err
+		}
+		if image.SectorSizeBytes != base.SectorSize {
+			d.header.SectorSize = image.SectorSizeBytes
+		}
+		if index := slices.IndexFunc(snapshots, func(snapshot admin.Snapshot) bool { return snapshot.ID == version.ID }); index >= 0 {
+			d.header.ToID = snapshots[index].ContentID
+		}
 		return s.runWithClient(ctx, "", func(connection *client.Client) (err error) {
-			if d.older, err = openSnapshot(ctx, connection, imageName, fromSnapshot); err != nil {
+			if d.older, d.header.FromID, err = openSnapshot(ctx, connection, imageName, fromSnapshot, snapshots); err != nil {
 				return err
 			}
 			if d.newer, err = connection.Open(ctx, name, client.OpenOptions{ReadOnly: true, ExpectedID: uint64(version.ID)}); err != nil {
@@ -54,20 +68,21 @@ func (s *session) runWithDifference(ctx context.Context, name, fromSnapshot stri
 	})
 }
 
-// openSnapshot returns nil for an empty snapshotName.
-func openSnapshot(ctx context.Context, connection *client.Client, imageName, snapshotName string) (file *client.File, err error) {
+// openSnapshot opens one of snapshots, and no later one of the same name. It returns nil for an empty snapshotName.
+func openSnapshot(ctx context.Context, connection *client.Client, imageName, snapshotName string, snapshots []admin.Snapshot) (file *client.File, _ base.ContentID, err error) {
 	if snapshotName == "" {
-		return file, nil
+		return file, 0, nil
 	}
 	if err := admin.CheckSnapshotName(imageName, snapshotName); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	name := admin.JoinSnapshotName(imageName, snapshotName)
-	file, err = connection.Open(ctx, name, client.OpenOptions{ReadOnly: true})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = admin.NewNotFoundError("snapshot", name)
+	index := slices.IndexFunc(snapshots, func(snapshot admin.Snapshot) bool { return snapshot.Name == snapshotName })
+	if index < 0 {
+		return nil, 0, admin.NewNotFoundError("snapshot", name)
 	}
-	return file, err
+	file, err = connection.Open(ctx, name, client.OpenOptions{ReadOnly: true, ExpectedID: uint64(snapshots[index].ID)})
+	return file, snapshots[index].ContentID, err
 }
 
 func newImageDiffCommand() *cobra.Command {
@@ -141,6 +156,7 @@ the stream ends with is created once all data is saved. FILE can be - for standa
 After a failure, roll IMAGE back to the first snapshot and repeat the command.`,
 		Example: "  rbd export-diff --from-snap a vm1@b - | fencefs image import-diff - vm1",
 	}
+	trustsBase := command.Flags().Bool("trust-base", false, "accept a first snapshot that no stream of the same source has created, such as that of a full copy")
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		input, err := openInput(ctx, s.arguments[0])
 		if err != nil {
@@ -151,15 +167,16 @@ After a failure, roll IMAGE back to the first snapshot and repeat the command.`,
 		if err != nil {
 			return err
 		}
-		return diffImport{s, stream, s.arguments[1]}.run(ctx)
+		return diffImport{s, stream, s.arguments[1], *trustsBase}.run(ctx)
 	})
 }
 
 // diffImport is one execution of 'image import-diff'.
 type diffImport struct {
 	*session
-	stream *transfer.DiffReader
-	name   string
+	stream     *transfer.DiffReader
+	name       string
+	trustsBase bool
 }
 
 func (d diffImport) run(ctx context.Context) error {
@@ -169,7 +186,8 @@ func (d diffImport) run(ctx context.Context) error {
 			return fmt.Errorf("the stream ends with a snapshot that cannot be created: %w", err)
 		}
 	}
-	switch snapshots, err := admin.ListSnapshots.Call(ctx, d.client, admin.NameRequest{Name: d.name}); {
+	snapshots, err := admin.ListSnapshots.Call(ctx, d.client, admin.ListSnapshotsRequest{Name: d.name})
+	switch {
 	case isNotFound(err) && d.stream.FromSnapshot == "":
 		return d.createImage(ctx)
 	case err != nil:
@@ -177,7 +195,7 @@ func (d diffImport) run(ctx context.Context) error {
 	case slices.ContainsFunc(snapshots, func(snapshot admin.Snapshot) bool { return snapshot.Name == toSnapshot }):
 		return fmt.Errorf("snapshot %q already exists, and the stream ends with it", admin.JoinSnapshotName(d.name, toSnapshot))
 	}
-	err := d.runWithClient(ctx, getImportInstance(d.name), func(connection *client.Client) error { return d.updateImage(ctx, connection) })
+	err = d.runWithClient(ctx, getImportInstance(d.name), func(connection *client.Client) error { return d.updateImage(ctx, connection, snapshots) })
 	d.releaseImage(ctx)
 	return err
 }
@@ -186,20 +204,24 @@ func (d diffImport) createImage(ctx context.Context) error {
 	if d.stream.Size == 0 {
 		return errors.New("the stream describes an image of 0 bytes")
 	}
-	err := d.importImage(ctx, d.name, d.stream.Size, importOptions{}, func(image *client.File, reportProgress transfer.ProgressFunc) error {
+	err := d.importImage(ctx, d.name, d.stream.Size, importOptions{sectorSize: d.stream.SectorSize}, func(image *client.File, reportProgress transfer.ProgressFunc) error {
 		return transfer.ImportDiff(ctx, image, d.stream, reportProgress)
 	})
 	if err != nil {
 		return err
 	}
-	return d.createSnapshot(ctx)
+	return d.createSnapshot(ctx, 0)
 }
 
 // updateImage holds the image from the comparison to the snapshot, so that nobody else writes it in between.
-func (d diffImport) updateImage(ctx context.Context, connection *client.Client) error {
-	older, err := openSnapshot(ctx, connection, d.name, d.stream.FromSnapshot)
+func (d diffImport) updateImage(ctx context.Context, connection *client.Client, snapshots []admin.Snapshot) error {
+	older, olderID, err := openSnapshot(ctx, connection, d.name, d.stream.FromSnapshot, snapshots)
 	if err != nil {
 		return fmt.Errorf("the stream starts from snapshot %q: %w", d.stream.FromSnapshot, err)
+	}
+	if d.stream.FromID != 0 && d.stream.FromID != olderID && !d.trustsBase {
+		return fmt.Errorf("the stream starts from another snapshot named %q: its content id is %s, and that of image %q is %s; export from a snapshot that both have, or pass --trust-base if the two are equal",
+			d.stream.FromSnapshot, d.stream.FromID, d.name, olderID)
 	}
 	image, err := connection.Open(ctx, d.name, client.OpenOptions{Exclusive: true, RequireWritable: true})
 	if err != nil {
@@ -218,19 +240,29 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client) 
 	case err != nil:
 		return err
 	}
-	if err := d.writeImage(ctx, image, size); err != nil {
+	writer, err := d.writeImage(ctx, image, size)
+	if err != nil {
 		return fmt.Errorf("%w; image %q may have a part of the stream, so %s", err, d.name, d.describeUndo())
 	}
-	return d.createSnapshot(ctx)
+	return d.createSnapshot(ctx, writer)
 }
 
-func (d diffImport) writeImage(ctx context.Context, image *client.File, size int64) error {
+// writeImage returns the attachment of image. If it finds another one, the writes and the sync that follow fail.
+func (d diffImport) writeImage(ctx context.Context, image *client.File, size int64) (writer base.AttachmentID, err error) {
 	if err := image.Truncate(ctx, size); err != nil { // It also takes the image, unless another attachment has since the Open.
-		return err
+		return 0, err
+	}
+	details, err := admin.GetImage.Call(ctx, d.client, admin.NameRequest{Name: d.name})
+	if err != nil {
+		return 0, err
+	}
+	index := slices.IndexFunc(details.Attachments, func(attachment admin.Attachment) bool { return attachment.State == "writer" })
+	if index < 0 {
+		return 0, client.ErrOwnershipLost
 	}
 	progress := newProgressBar(d.stderr, "importing "+d.name)
 	defer progress.finish()
-	return transfer.ImportDiff(ctx, image, d.stream, progress.update)
+	return details.Attachments[index].ID, transfer.ImportDiff(ctx, image, d.stream, progress.update)
 }
 
 func (d diffImport) describeUndo() string {
@@ -240,12 +272,13 @@ func (d diffImport) describeUndo() string {
 	return "run: fencefs snapshot rollback " + quoteForShell(admin.JoinSnapshotName(d.name, d.stream.FromSnapshot))
 }
 
-func (d diffImport) createSnapshot(ctx context.Context) error {
+func (d diffImport) createSnapshot(ctx context.Context, writer base.AttachmentID) error {
 	if d.stream.ToSnapshot == "" {
 		return nil
 	}
-	if err := d.createSnapshots(ctx, admin.JoinSnapshotName(d.name, d.stream.ToSnapshot)); err != nil {
-		return fmt.Errorf("image %q has all data of the stream, but not its snapshot %q: %w", d.name, d.stream.ToSnapshot, err)
+	request := admin.CreateSnapshotsRequest{Names: []string{admin.JoinSnapshotName(d.name, d.stream.ToSnapshot)}, ContentID: d.stream.ToID, Writer: writer}
+	if err := d.createSnapshots(ctx, request); err != nil {
+		return fmt.Errorf("image %q got all data of the stream, but not its snapshot %q: %w", d.name, d.stream.ToSnapshot, err)
 	}
 	return nil
 }

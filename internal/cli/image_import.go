@@ -26,6 +26,7 @@ type importOptions struct {
 	isRaw, overwrite bool
 	force            *bool
 	expectedSize     config.Size
+	sectorSize       uint32
 }
 
 func newImageImportCommand() *cobra.Command {
@@ -47,6 +48,7 @@ A qcow2, VMDK, compressed or archive file is refused, with the step that convert
 	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "replace the image NAME, unless it is attached")
 	command.Flags().VarP(&options.expectedSize, "size", "s", "fail unless FILE has exactly this size")
 	options.force = addForceFlag(command)
+	addSectorSizeFlag(command, &options.sectorSize)
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		if s.arguments[0] == standardStream {
 			return s.importStream(ctx, s.arguments[1], options)
@@ -130,7 +132,9 @@ func (s *session) importImage(ctx context.Context, name string, byteCount int64,
 		if err != nil {
 			return err
 		}
-		err = connection.Create(ctx, rename.Name, client.CreateOptions{Size: transfer.GetImageSize(byteCount), Shared: isShared})
+		_, err = admin.CreateImage.Call(ctx, s.client, admin.CreateImageRequest{
+			Name: rename.Name, SizeBytes: uint64(transfer.GetImageSize(byteCount)), IsShared: isShared, SectorSizeBytes: options.sectorSize,
+		})
 		if err != nil {
 			return err
 		}
@@ -182,7 +186,7 @@ func quoteQEMUPath(path string) string {
 func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageRequest, temporaryPrefix string) (isShared bool, err error) {
 	name := rename.NewName
 	nameErr := admin.CheckNewImageName(name)
-	images, err := admin.ListImages.Call(ctx, s.client, admin.Empty{})
+	images, err := admin.ListImages.Call(ctx, s.client, admin.ListImagesRequest{})
 	for _, image := range images {
 		switch {
 		case image.Name == name && len(image.AttachedHosts) > 0 && !rename.Force:
@@ -200,7 +204,7 @@ func (s *session) prepareImport(ctx context.Context, rename admin.RenameImageReq
 
 // checkNoSnapshots ignores a failed listing, because the rename checks again.
 func (s *session) checkNoSnapshots(ctx context.Context, name string) error {
-	if snapshots, _ := admin.ListSnapshots.Call(ctx, s.client, admin.NameRequest{Name: name}); len(snapshots) > 0 {
+	if snapshots, _ := admin.ListSnapshots.Call(ctx, s.client, admin.ListSnapshotsRequest{Name: name}); len(snapshots) > 0 {
 		return fmt.Errorf("image %q has snapshots; delete them first with 'fencefs snapshot purge', or choose another name", name)
 	}
 	return nil

@@ -49,8 +49,8 @@ FENCEFS_CONFIG environment variable, then in the default directory of 'fencefs u
 	root.SetFlagErrorFunc(newUsageError)
 
 	addGroup(root, "Running a cluster:", newUpCommand(), newInitCommand(), newBootstrapCommand(), newServerCommand(), newUnitCommand(), newAgentCommand())
-	addGroup(root, "Administration:", newImageCommand(), newSnapshotCommand(), newHostCommand(), newCertificateCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
-	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
+	addGroup(root, "Administration:", newImageCommand(), newSnapshotCommand(), newHostCommand(), newMachineCommand(), newDiskCommand(), newHealingCommand(), newCertificateCommand(), newBackupCommand(), newRecoverCommand(), newAcknowledgeCommand())
+	addGroup(root, "Inspection:", newStatusCommand(), newTopCommand(), newUsageCommand(), newEventsCommand(), newCheckCommand(), newBenchCommand())
 	root.AddCommand(newBenchHostCommand())
 	return root
 }

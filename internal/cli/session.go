@@ -79,10 +79,10 @@ func newQueryRunner[Result any](command *cobra.Command, fetchResult func(context
 	}
 }
 
-// newFetcher adapts an endpoint without parameters to newQueryCommand.
-func newFetcher[Result any](endpoint admin.Endpoint[admin.Empty, Result]) func(context.Context, *session) (Result, error) {
+// newFetcher adapts an endpoint without required parameters to newQueryCommand.
+func newFetcher[Request, Result any](endpoint admin.Endpoint[Request, Result]) func(context.Context, *session) (Result, error) {
 	return func(ctx context.Context, s *session) (Result, error) {
-		return endpoint.Call(ctx, s.client, admin.Empty{})
+		return endpoint.Call(ctx, s.client, *new(Request))
 	}
 }
 

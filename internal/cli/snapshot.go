@@ -52,7 +52,7 @@ are one group. A repetition continues with the images that still lack it.`,
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		switch {
 		case !*isAll:
-			return s.createSnapshots(ctx, s.arguments...)
+			return s.createSnapshots(ctx, admin.CreateSnapshotsRequest{Names: s.arguments})
 		case len(s.arguments) > 1:
 			return newUsageError(command, fmt.Errorf("unexpected argument %q; --all takes one snapshot name", s.arguments[1]))
 		default:
@@ -61,8 +61,9 @@ are one group. A repetition continues with the images that still lack it.`,
 	})
 }
 
-func (s *session) createSnapshots(ctx context.Context, names ...string) error {
-	_, err := admin.CreateSnapshots.Call(ctx, s.client, admin.CreateSnapshotsRequest{Names: names, Verifier: rand.Uint64()})
+func (s *session) createSnapshots(ctx context.Context, request admin.CreateSnapshotsRequest) error {
+	request.Verifier = rand.Uint64()
+	_, err := admin.CreateSnapshots.Call(ctx, s.client, request)
 	return err
 }
 
@@ -86,7 +87,7 @@ func (s *session) createAllSnapshots(ctx context.Context, name string) error {
 			break
 		}
 		workers.Go(func() error {
-			err := s.createSnapshots(ctx, group.Names...)
+			err := s.createSnapshots(ctx, group)
 			if isDeleted := isNotFound(err) && len(group.Names) == 1; err != nil && !isDeleted && ctx.Err() == nil {
 				failureCount.Add(1)
 				fmt.Fprintf(s.stderr, "cannot create %q: %v\n", group.Names, err)
@@ -102,7 +103,7 @@ func (s *session) createAllSnapshots(ctx context.Context, name string) error {
 }
 
 func fetchSnapshots(ctx context.Context, s *session) ([]admin.Snapshot, error) {
-	return admin.ListSnapshots.Call(ctx, s.client, buildNameRequest(s.arguments))
+	return admin.ListSnapshots.Call(ctx, s.client, admin.ListSnapshotsRequest{Name: s.arguments[0]})
 }
 
 func newSnapshotListCommand() *cobra.Command {
@@ -194,7 +195,7 @@ func newImageCloneCommand() *cobra.Command {
 func newImageChildrenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "children NAME", Short: "List the clones of an image, or of one snapshot as IMAGE@SNAP"}
 	return newQueryCommand(command, func(ctx context.Context, s *session) ([]admin.Image, error) {
-		return admin.ListClones.Call(ctx, s.client, buildNameRequest(s.arguments))
+		return admin.ListClones.Call(ctx, s.client, admin.ListClonesRequest{Name: s.arguments[0]})
 	}, func(t *table, clones []admin.Image) {
 		t.addRow("IMAGE", "SIZE", "PARENT")
 		for _, clone := range clones {

@@ -14,7 +14,8 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the cluster",
-		Long: `The cluster is healthy when every server and unit replica is up and caught up.
+		Long: `The cluster is healthy when every server and unit replica is up and caught up,
+and no unit has fewer copies than declared.
 The command fails only if no leader answers.`,
 	}
 	return newQueryCommand(command, fetchStatus, printStatus)
@@ -33,9 +34,13 @@ func printStatus(t *table, status admin.Status) {
 	t.addRow("Cluster version:", status.ClusterVersion)
 	t.addRow("History:", status.History)
 	t.addRow("Allocated:", formatSpace(status.Space))
+	t.addRow("Provisioned:", formatBytes(status.ProvisionedBytes))
 	t.addRow("Images:", status.ImageCount)
 	t.addRow("Hosts:", status.HostCount)
 	t.addRow("Pending fences:", status.PendingFenceCount)
+	if healing := status.Healing; healing.State != "" {
+		t.addRow("Healing:", fmt.Sprintf("%s (timeout %gs, free slots: %d)", healing.State, healing.TimeoutSeconds, healing.FreeSlotCount))
+	}
 	t.addRow()
 	printServers(t, status.Servers)
 	t.addRow()
@@ -45,10 +50,13 @@ func printStatus(t *table, status admin.Status) {
 func newAcknowledgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acknowledge NAME",
-		Short: "End the warning that a node joined with an empty disk",
+		Short: "End the warning that a node joined with an empty disk, or that a unit has one copy",
 		Long: `A server or unit replica with an empty data directory rejoins by itself, and
 'fencefs status' warns of it. Check that the node's disk is mounted, so that it
-has not filled the root file system instead, and then run this command.`,
+has not filled the root file system instead, and then run this command.
+
+After 'fencefs unit remove-replica', the cluster is degraded until the unit has a
+second replica again. To keep it unmirrored instead, give the unit's name.`,
 	}
 	return newChangeCommand(command, admin.AcknowledgeDisk, buildNameRequest)
 }

@@ -72,6 +72,12 @@ func printTopReport(t *table, report top.Report, rowCount int) {
 	printActivities(t, "IMAGE", report.Images, rowCount)
 	printActivities(t, "HOST", report.Hosts, rowCount)
 	printActivities(t, "UNIT", report.Units, rowCount)
+	if len(report.SlowDisks) > 0 {
+		t.addRow("SLOW DISK", "UNIT", "LOCAL DISK", "MIRROR LINK", "SECONDARY'S DISK")
+	}
+	for _, disk := range report.SlowDisks {
+		t.addRow(disk.Replica, disk.Unit, formatSeconds(disk.PrimaryDiskSeconds), formatSeconds(disk.MirrorLinkSeconds), formatSeconds(disk.SecondaryDiskSeconds))
+	}
 	if len(report.Errors) > 0 {
 		t.addRow(fmt.Sprintf("Unreachable nodes: %d (%s)", len(report.Errors), report.Errors[0]))
 	}

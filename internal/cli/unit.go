@@ -21,8 +21,8 @@ plain SPC-4 disk at LUN 0 with persistent reservations and no authentication.`,
 		Example: `  fencefs unit --config /etc/fencefs/unit0a/config.toml
   fencefs unit --standalone --dir disk0 --size 1GiB --listen 127.0.0.1:3260 --target-name iqn.2027-01.io.fencefs:disk0`,
 	}
-	command.AddCommand(newUnitListCommand(), newUnitAddCommand(), newUnitDrainCommand(), newUnitConvertCommand(), newUnitRemoveCommand(),
-		newUnitRecheckCommand(), newUnitAddReplicaCommand(), newUnitRemoveReplicaCommand())
+	command.AddCommand(newUnitListCommand(), newUnitCreateCommand(), newUnitAddCommand(), newUnitDrainCommand(), newUnitConvertCommand(), newUnitRemoveCommand(),
+		newUnitRebalanceCommand(), newUnitRecheckCommand(), newUnitAddReplicaCommand(), newUnitRemoveReplicaCommand())
 
 	settings := config.NewUnit()
 	newDaemonCommand(command, &settings, func() error { return runUnit(command, settings) })

@@ -129,7 +129,7 @@ func waitUntilDrained(ctx context.Context, s *session, name string) error {
 		}
 		index := slices.IndexFunc(units, func(unit admin.Unit) bool { return unit.Name == name })
 		switch {
-		case index < 0 || units[index].AllocatedBytes == 0 && units[index].HomeFileCount == 0 && !units[index].HasLayers:
+		case index < 0 || units[index].IsEmpty():
 			return nil
 		case !units[index].IsDraining:
 			return fmt.Errorf("the drain of unit %q was cancelled", name)

@@ -62,6 +62,8 @@ Run again on the same directory, it brings the same cluster back with its data.`
 	flags.IntVar(&options.AgentCount, "hosts", 2, "number of host agents")
 	flags.Var(&options.UnitSize, "unit-size", "capacity of each unit; its file is sparse")
 	flags.IntVar(&options.UnitReplicaCount, "unit-replicas", 1, "processes per unit: 1, or 2 for a mirrored pair")
+	flags.IntVar(&options.SpareSlotCount, "spare-slots", 0, "free replica slots, each a process and a failure domain of its own, which replace dead replicas")
+	flags.DurationVar(&options.HealingTimeout, "healing-timeout", 10*time.Second, "`DURATION` after which a spare slot replaces a replica; 0 disables that")
 	flags.StringVar(&unitEngine, "unit-engine", "", "store `ENGINE` of a new cluster's units: log, ring or in-place (default: as for store_engine)")
 	flags.BoolVar(&options.FaultInjection, "fault-injection", false, "expose unauthenticated fault controls and profiles, for testing")
 	return command
@@ -130,6 +132,7 @@ func reportIgnoredFlags(command *cobra.Command, actual localcluster.Options) {
 	for name, value := range map[string]any{
 		"servers": actual.ServerCount, "units": actual.UnitCount, "hosts": actual.AgentCount,
 		"unit-size": actual.UnitSize, "unit-replicas": actual.UnitReplicaCount,
+		"spare-slots": actual.SpareSlotCount, "healing-timeout": actual.HealingTimeout,
 	} {
 		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(value) {
 			command.PrintErrf("warning: ignoring --%s %v, because the cluster in %s has %v; use another --dir for a new cluster\n",

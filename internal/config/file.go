@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -56,17 +55,26 @@ func Save(path string, file File) error {
 }
 
 func decodeTOML(data []byte, file File) error {
-	text := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(file)
+	newDecoder := func() *toml.Decoder {
+		return toml.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop)))
+	}
+	var document map[string]any
+	err := newDecoder().Decode(&document)
+	if err == nil {
+		err = newDecoder().DisallowUnknownFields().Decode(file)
+	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: %s", line, describeUnknownKey(reflect.TypeOf(file), unknown.Errors[0].Key()))
+		return fmt.Errorf("line %d: %s", line, describeUnknownKey(reflect.TypeOf(file), document, unknown.Errors[0].Key()))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := invalid.Position()
 		return fmt.Errorf("line %d, column %d: %s", line, column, describeDecodeError(invalid))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return checkKeySpellings(reflect.TypeOf(file), document)
 }
 
 func describeDecodeError(err *toml.DecodeError) string {
@@ -78,27 +86,4 @@ func describeDecodeError(err *toml.DecodeError) string {
 		return "unexpected non-ASCII character; replace non-breaking spaces and typographic quotes with plain ones"
 	}
 	return message + `; write key = value, with quotes around strings, sizes and durations only, as in size = "40GiB"`
-}
-
-// describeUnknownKey follows key from the table type and lists the valid keys
-// of the innermost table that exists.
-func describeUnknownKey(table reflect.Type, key toml.Key) string {
-	for table.Kind() == reflect.Pointer || table.Kind() == reflect.Slice {
-		table = table.Elem()
-	}
-	if table.Kind() != reflect.Struct {
-		return fmt.Sprintf("unknown key %q; remove it", key[0])
-	}
-	var validKeys []string
-	for _, field := range reflect.VisibleFields(table) {
-		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		if name == key[0] && len(key) > 1 {
-			return describeUnknownKey(field.Type, key[1:])
-		}
-		if name != "" && name != "-" {
-			validKeys = append(validKeys, name)
-		}
-	}
-	slices.Sort(validKeys)
-	return fmt.Sprintf("unknown key %q; use one of %s", key[0], strings.Join(validKeys, ", "))
 }

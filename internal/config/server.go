@@ -2,6 +2,7 @@ package config
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,12 +29,14 @@ type Server struct {
 	// IdleFenceTimeout is how long a host may be silent while nothing waits for it.
 	IdleFenceTimeout Duration `toml:"idle_fence_timeout"`
 
-	// Peers lists every server, this one included. Peers, Units and StockHosts
+	// Peers lists every server, this one included. It and the fields below
 	// seed a new cluster; afterwards the replicated state is authoritative,
 	// except for the new address of a node that answers there.
 	Peers      []Peer        `toml:"peer"`
 	Units      []LogicalUnit `toml:"unit,omitempty"`
 	StockHosts []StockHost   `toml:"stock_host,omitempty"`
+	Machines   []Machine     `toml:"machine,omitempty"`
+	Healing    Healing       `toml:"healing,omitempty"`
 }
 
 // Peer holds the addresses at which other nodes reach a server.
@@ -76,6 +79,21 @@ func NewServer() Server {
 	}
 }
 
+// ListUnitProcesses returns the replicas of Units and the slots of Machines. Healing may have made any of them a replica of any unit.
+func (s *Server) ListUnitProcesses() (processes []UnitReplica) {
+	for _, unit := range s.Units {
+		processes = append(processes, unit.Replicas...)
+	}
+	for _, machine := range s.Machines {
+		for _, slot := range machine.Slots {
+			if !slices.Contains(processes, slot.UnitReplica) {
+				processes = append(processes, slot.UnitReplica)
+			}
+		}
+	}
+	return processes
+}
+
 // Validate implements File.
 func (s *Server) Validate(v *Validator) {
 	s.Node.Validate(v)
@@ -99,6 +117,10 @@ func (s *Server) Validate(v *Validator) {
 	for _, unit := range s.Units {
 		unit.Validate(v)
 	}
+	for _, machine := range s.Machines {
+		machine.Validate(v)
+	}
+	s.Healing.Validate(v)
 	hostsByInitiator := map[string]string{}
 	for _, host := range s.StockHosts {
 		host.Validate(v)

@@ -5,18 +5,22 @@ import "time"
 // Unit is the configuration of one process of a storage unit.
 type Unit struct {
 	Node
-	// UnitName names the logical unit. The two replicas of a mirrored unit share it.
-	UnitName string `toml:"unit"`
+	// UnitName names the logical unit. The two replicas of a mirrored unit share it. A free slot has
+	// no UnitName, TargetName and Size. An assignment or an erasure by the leader overrides all three.
+	UnitName string `toml:"unit,omitempty"`
 	// TargetName is the iSCSI target name, also shared by both replicas.
-	TargetName string `toml:"target_name"`
+	TargetName string `toml:"target_name,omitempty"`
 	// Size is the capacity of the logical unit.
-	Size Size `toml:"size"`
+	Size Size `toml:"size,omitempty"`
+	// DiskDirectory is the mount point of the file system of DataDirectory. If it is set, the
+	// process stores nothing while that directory lacks the marker file that the leader has had created.
+	DiskDirectory string `toml:"disk_directory,omitempty"`
 
 	ISCSIAddress   string `toml:"iscsi_address"`
 	ControlAddress string `toml:"control_address"`
 	MirrorAddress  string `toml:"mirror_address"`
 
-	// StoreEngine is the engine of a new store. Empty selects "in-place" on tmpfs and "log" elsewhere.
+	// StoreEngine is the engine of a new store. Empty selects "in-place" on tmpfs and "ring" elsewhere.
 	StoreEngine string `toml:"store_engine,omitempty"`
 	// StoreSpareRatio bounds the obsolete data of the log engine, or the log of the ring, per byte of live data. 0 selects the default.
 	StoreSpareRatio float64 `toml:"store_spare_ratio,omitempty"`
@@ -55,7 +59,6 @@ func NewUnit() Unit {
 func (u *Unit) Validate(v *Validator) {
 	if !u.Standalone {
 		u.Node.Validate(v)
-		v.CheckName("unit", u.UnitName)
 		v.CheckAddress("control_address", u.ControlAddress)
 		v.CheckAddress("mirror_address", u.MirrorAddress)
 	}
@@ -64,6 +67,15 @@ func (u *Unit) Validate(v *Validator) {
 	v.Require(u.ScrubRate >= MiB, "scrub_rate = %q is too low; use at least 1MiB", u.ScrubRate)
 	v.Require(u.SwitchoverTimeout.Duration >= 0, "switchover_timeout must not be negative")
 	v.Require(u.ScrubInterval.Duration > 0, "scrub_interval must be positive")
+	if u.DiskDirectory != "" {
+		v.ResolvePath("disk_directory", &u.DiskDirectory)
+	}
+	if !u.Standalone && u.UnitName == "" && u.TargetName == "" && u.Size == 0 {
+		return // A free slot.
+	}
+	if !u.Standalone {
+		v.CheckName("unit", u.UnitName)
+	}
 	v.Require(u.TargetName != "", "target_name is missing; set it to an iSCSI qualified name")
 	v.CheckUnitSize("size", u.Size)
 }

@@ -22,7 +22,7 @@ const (
 // closed or the process exits. The lock is on the directory itself and leaves no file.
 func LockDirectory(path string) (io.Closer, error) {
 	if err := atomicfile.CreateDirectory(path); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; check that its disk is mounted, and that this user can write to it", err)
 	}
 	directory, err := os.Open(path)
 	if err != nil {

@@ -23,16 +23,20 @@ func (d *Description) ListLogicalUnits() (units []config.LogicalUnit) {
 	for _, unit := range d.Units {
 		logicalUnit := config.LogicalUnit{Name: unit.Name, TargetName: d.getTargetName(unit)}
 		for _, replica := range unit.Replicas {
-			logicalUnit.Replicas = append(logicalUnit.Replicas, config.UnitReplica{
-				Name:           replica.Name,
-				ISCSIAddress:   replica.getDialAddress(unitISCSI),
-				ControlAddress: replica.getDialAddress(unitControl),
-				MirrorAddress:  replica.getDialAddress(unitMirror),
-			})
+			logicalUnit.Replicas = append(logicalUnit.Replicas, replica.getReplicaAddresses())
 		}
 		units = append(units, logicalUnit)
 	}
 	return units
+}
+
+func (n Node) getReplicaAddresses() config.UnitReplica {
+	return config.UnitReplica{
+		Name:           n.Name,
+		ISCSIAddress:   n.getDialAddress(unitISCSI),
+		ControlAddress: n.getDialAddress(unitControl),
+		MirrorAddress:  n.getDialAddress(unitMirror),
+	}
 }
 
 func (d *Description) getTargetName(unit Unit) string {
@@ -51,25 +55,38 @@ type NodeSummary struct {
 	pki.Identity
 	Address        string `json:"address"`
 	MetricsAddress string `json:"metrics_address"`
+	// Machine is empty for a node on no [[machine]].
+	Machine string `json:"machine,omitempty"`
+	// Unit is that with which a unit process starts. It is empty for a free slot.
+	Unit string `json:"unit,omitempty"`
 
-	unit, dataDirectory, runtimeDirectory string
+	node Node
+	rack string
+	size config.Size
 }
 
-// ListNodes returns the servers, the unit replicas and the hosts.
+// ListNodes returns the servers, the unit replicas, the free slots and the hosts.
 func (d *Description) ListNodes() (nodes []NodeSummary) {
-	appendNode := func(node Node, role pki.Role, metrics service, unit string) {
-		nodes = append(nodes, NodeSummary{pki.Identity{Name: node.Name, Role: role}, node.Address, node.getDialAddress(metrics), unit, node.getDataDirectory(), node.getRuntimeDirectory()})
+	appendNode := func(node Node, role pki.Role, metrics service, unit Unit) {
+		machine, _ := d.findMachine(node)
+		nodes = append(nodes, NodeSummary{
+			Identity: pki.Identity{Name: node.Name, Role: role}, Address: node.Address, MetricsAddress: node.getDialAddress(metrics),
+			Machine: machine.Name, Unit: unit.Name, node: node, rack: machine.Rack, size: unit.Size,
+		})
 	}
 	for _, server := range d.Servers {
-		appendNode(server, pki.RoleServer, serverMetrics, "")
+		appendNode(server, pki.RoleServer, serverMetrics, Unit{})
 	}
 	for _, unit := range d.Units {
 		for _, replica := range unit.Replicas {
-			appendNode(replica, pki.RoleUnit, unitMetrics, unit.Name)
+			appendNode(replica, pki.RoleUnit, unitMetrics, unit)
 		}
 	}
+	for _, slot := range d.Slots {
+		appendNode(slot.Node, pki.RoleUnit, unitMetrics, Unit{Size: slot.Size})
+	}
 	for _, host := range d.Hosts {
-		appendNode(host.Node, pki.RoleHost, hostMetrics, "")
+		appendNode(host.Node, pki.RoleHost, hostMetrics, Unit{})
 	}
 	return nodes
 }

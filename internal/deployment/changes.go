@@ -29,13 +29,14 @@ func (d *Description) ListUnsupportedChanges(previous *Description) (changes []s
 			continue
 		}
 		old := previousNodes[index]
-		reportIf(node.unit != old.unit, "replica %q belonged to unit %q, and will not start with that unit's data; use a new name", node.Name, old.unit)
+		reportIf(node.Unit != old.Unit && old.Unit == "", "slot %q was free, and the leader may have assigned it; use 'fencefs unit create', or a new name", node.Name)
+		reportIf(node.Unit != old.Unit && old.Unit != "", "replica %q belonged to unit %q, and will not start with that unit's data; use a new name", node.Name, old.Unit)
 		reportIf(node.Role != pki.RoleHost && node.MetricsAddress != old.MetricsAddress,
 			"%v had another address or first_port, which the servers use until they restart; install every new config.toml, restart this node, then each server", node.Identity)
-		reportIf(node.dataDirectory != old.dataDirectory,
-			"%v had its data in %s; move it to %s before the node restarts", node.Identity, old.dataDirectory, node.dataDirectory)
-		reportIf(node.runtimeDirectory != old.runtimeDirectory,
-			"%v had its runtime files in %s; stop the node, and move them to %s before it starts", node.Identity, old.runtimeDirectory, node.runtimeDirectory)
+		reportIf(node.node.getDataDirectory() != old.node.getDataDirectory(),
+			"%v had its data in %s; move it to %s before the node restarts", node.Identity, old.node.getDataDirectory(), node.node.getDataDirectory())
+		reportIf(node.node.getRuntimeDirectory() != old.node.getRuntimeDirectory(),
+			"%v had its runtime files in %s; stop the node, and move them to %s before it starts", node.Identity, old.node.getRuntimeDirectory(), node.node.getRuntimeDirectory())
 	}
 	return changes
 }

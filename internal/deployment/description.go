@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/pki"
 )
 
 // Description is the input of 'fencefs init'.
@@ -19,6 +20,12 @@ type Description struct {
 	Servers []Node `toml:"server"`
 	Units   []Unit `toml:"unit,omitempty"`
 	Hosts   []Host `toml:"host,omitempty"`
+
+	Machines []Machine      `toml:"machine,omitempty"`
+	Slots    []Slot         `toml:"slot,omitempty"`
+	Healing  config.Healing `toml:"healing,omitempty"`
+	// FormerSlots is set by ExpandDisks, so that a disk that was left out by mistake gets its ports and units back.
+	FormerSlots []SlotRecord `toml:"former_slot,omitempty"`
 }
 
 // Node describes one process.
@@ -27,6 +34,10 @@ type Node struct {
 	// Address is the IP address or DNS name of the node's machine. A node
 	// listens on an IP address alone, and for a DNS name on every interface.
 	Address string `toml:"address"`
+	// Machine names the node's [[machine]], and defaults to the one with Address. Address defaults to that of Machine.
+	Machine string `toml:"machine,omitempty"`
+	// Disk is the mount point of the DataDirectory of a unit process. It is optional.
+	Disk string `toml:"disk,omitempty"`
 	// FirstPort replaces the role's default ports with consecutive ones, for
 	// nodes of one role that share a machine.
 	FirstPort int `toml:"first_port,omitempty"`
@@ -69,6 +80,7 @@ var (
 	serverServices = []service{serverMetrics, serverRaft, serverAdmin, serverNFS}
 	unitServices   = []service{unitMetrics, unitControl, unitMirror, unitISCSI}
 	hostServices   = []service{hostMetrics}
+	servicesByRole = map[pki.Role][]service{pki.RoleServer: serverServices, pki.RoleUnit: unitServices, pki.RoleHost: hostServices}
 )
 
 // CountPorts returns how many ports the given numbers of nodes listen on.
@@ -76,13 +88,16 @@ func CountPorts(serverCount, unitReplicaCount, hostCount int) int {
 	return serverCount*len(serverServices) + unitReplicaCount*len(unitServices) + hostCount*len(hostServices)
 }
 
+func (n Node) getPort(s service) int {
+	if n.FirstPort != 0 {
+		return n.FirstPort + s.offset
+	}
+	return s.defaultPort
+}
+
 // getDialAddress returns the address at which other nodes reach s.
 func (n Node) getDialAddress(s service) string {
-	port := s.defaultPort
-	if n.FirstPort != 0 {
-		port = n.FirstPort + s.offset
-	}
-	return net.JoinHostPort(n.Address, strconv.Itoa(port))
+	return net.JoinHostPort(n.Address, strconv.Itoa(n.getPort(s)))
 }
 
 func (n Node) getListenAddress(s service) string {

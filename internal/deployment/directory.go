@@ -28,6 +28,7 @@ const (
 //	admin.toml, admin.pem           for administration commands
 //	deployed.toml                   the description, from which nodes are added by name
 //	NAME/                           everything that node NAME needs
+//	MACHINE.tar                     the same for all nodes of a [[machine]], with systemd's files
 type Directory string
 
 func (d Directory) joinPath(names ...string) string {

@@ -33,7 +33,7 @@ type generator struct {
 	directory Directory
 }
 
-// Generate writes the files of every node of a validated description. Run
+// Generate writes the files of every node of a validated description without disks (see ExpandDisks). Run
 // again, it adds new nodes and updates the keys that the description
 // determines, and keeps existing credentials and every other key.
 func (d Directory) Generate(description Description, hooks Hooks) error {
@@ -61,13 +61,19 @@ func (d Directory) Generate(description Description, hooks Hooks) error {
 			group.Go(func() error { return g.writeUnitReplica(unit, replica) })
 		}
 	}
+	for _, slot := range g.Slots {
+		group.Go(func() error { return g.writeUnitReplica(Unit{}, slot.Node) })
+	}
 	for _, host := range g.Hosts {
 		group.Go(func() error { return g.writeHost(host) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return g.writeAdmin()
+	if err := g.writeAdmin(); err != nil {
+		return err
+	}
+	return d.WriteBundles(&description)
 }
 
 // loadNode issues the credentials of a new node, loads the configuration of an
@@ -111,6 +117,7 @@ func (g *generator) writeServer(node Node) error {
 	server.RaftAddress = node.getListenAddress(serverRaft)
 	server.AdminAddress = node.getListenAddress(serverAdmin)
 	server.Peers, server.Units = g.ListPeers(), g.ListLogicalUnits()
+	server.Machines, server.Healing = g.ListMachines(), g.Healing
 	return saveConfig(g.directory.ConfigPath(node.Name), &server, g.ConfigureServer)
 }
 
@@ -122,12 +129,16 @@ func (g *generator) copySecret(serverName string) error {
 	return atomicfile.Write(g.directory.joinPath(serverName, secretFileName), secret, 0o600)
 }
 
+// writeUnitReplica writes a free slot if logicalUnit is zero.
 func (g *generator) writeUnitReplica(logicalUnit Unit, node Node) error {
 	unit := config.NewUnit()
 	if err := g.loadNode(node, pki.RoleUnit, unitMetrics, &unit, &unit.Node); err != nil {
 		return err
 	}
-	unit.UnitName, unit.TargetName, unit.Size = logicalUnit.Name, g.getTargetName(logicalUnit), logicalUnit.Size
+	unit.UnitName, unit.TargetName, unit.Size, unit.DiskDirectory = logicalUnit.Name, "", logicalUnit.Size, node.Disk
+	if logicalUnit.Name != "" {
+		unit.TargetName = g.getTargetName(logicalUnit)
+	}
 	unit.ISCSIAddress = node.getListenAddress(unitISCSI)
 	unit.ControlAddress = node.getListenAddress(unitControl)
 	unit.MirrorAddress = node.getListenAddress(unitMirror)

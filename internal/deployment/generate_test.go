@@ -18,7 +18,7 @@ import (
 
 func loadExample(t *testing.T) (description Description) {
 	t.Helper()
-	require.NoError(t, config.Load("../../packaging/cluster.example.toml", &description))
+	require.NoError(t, config.Load("testdata/explicit_units.toml", &description))
 	return description
 }
 

@@ -4,20 +4,18 @@
 // At moderate load, wake-ups cost more than requests. Go's poller adds to them: it
 // always asks for EPOLLOUT, which a Unix socket raises whenever its peer reads, and
 // each goroutine beyond the first that it readies wakes another thread. The loop has
-// its own epoll set, which is a single descriptor in Go's poller. While handlers
+// its own epoll set, and wait.go says how it waits for that. While handlers
 // need most of a core, each runs on a goroutine of its own instead.
 // See journal/decisions/event-loop.md.
 package eventloop
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,13 +25,19 @@ const (
 	// The loop is parallel for a loadInterval if handlers ran for parallelLoadPercent of the previous one.
 	loadInterval        = 5 * time.Millisecond
 	parallelLoadPercent = 75
+	// The runtime rounds handlerStackSize up to 16 KiB, the largest stack that it caches for each processor.
+	handlerStackSize = 10 << 10
 )
 
 // loop is the process's epoll set.
 type loop struct {
-	descriptor int
-	startTime  time.Time
-	busyTime   atomic.Int64 // Nanoseconds in handlers since intervalStart.
+	descriptor    int
+	runtimePoller int
+	yieldFile     syscall.RawConn // An eventfd in Go's poller.
+	startTime     time.Time
+	busyTime      atomic.Int64 // Nanoseconds in handlers since intervalStart.
+	// hasWokenGoroutine asks a loop that waits directly to yield its processor.
+	hasWokenGoroutine atomic.Bool
 
 	mutex     sync.Mutex
 	watches   []*Watch // Indexed by descriptor.
@@ -41,11 +45,15 @@ type loop struct {
 	deferred  []func()
 
 	// Owned by the loop's goroutine.
-	events        [maxEventCount]unix.EpollEvent
-	ready         []*Watch // Those whose requestCount the loop has raised from 0.
-	spareDeferred []func()
-	intervalStart time.Duration
-	isParallel    bool
+	ready             []*Watch // Those whose requestCount the loop has raised from 0.
+	spareDeferred     []func()
+	intervalStart     time.Duration
+	isParallel        bool
+	roundEndTime      time.Duration
+	rateIntervalStart time.Duration
+	roundCount        float64 // Since rateIntervalStart.
+	isFrequent        bool
+	events            [maxEventCount]unix.EpollEvent
 }
 
 var (
@@ -60,50 +68,37 @@ func getLoop() (*loop, error) {
 	if l := processLoop.Load(); l != nil {
 		return l, nil
 	}
+	runtimePoller, err := findRuntimePoller()
+	if err != nil {
+		return nil, err
+	}
+	yieldDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	yieldFile, _ := os.NewFile(uintptr(yieldDescriptor), "yield").SyscallConn() // It fails only for a nil file.
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	_ = unix.SetNonblock(descriptor, true) // This makes NewFile add it to Go's poller, which SetReadDeadline verifies.
-	file := os.NewFile(uintptr(descriptor), "epoll")
-	err = file.SetReadDeadline(time.Time{})
-	if err != nil {
-		_ = file.Close()
-		return nil, fmt.Errorf("add the event loop to Go's poller: %w", err)
-	}
-	l := &loop{descriptor: descriptor, startTime: time.Now()}
+	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
+	l := &loop{descriptor: descriptor, runtimePoller: runtimePoller, yieldFile: yieldFile, startTime: time.Now()}
 	processLoop.Store(l)
-	go l.run(file)
+	go l.run()
 	return l, nil
 }
 
-// run waits in Go's poller whenever a round leaves no work, which lets other goroutines run.
-func (l *loop) run(file *os.File) {
-	raw, err := file.SyscallConn()
-	if err == nil {
-		err = raw.Read(func(uintptr) bool {
-			for isIdle := false; !isIdle; {
-				isIdle = l.runRound()
-			}
-			return false
-		})
-	}
-	panic(fmt.Sprint("event loop has ended: ", err))
-}
+func (l *loop) getTime() time.Duration { return time.Since(l.startTime) }
 
-// runRound calls the handlers of the ready descriptors, then what they deferred.
-func (l *loop) runRound() (isIdle bool) {
-	// Without a timeout the call neither blocks nor returns EINTR.
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&l.events)), maxEventCount, 0, 0, 0)
-	if errno != 0 {
-		panic(os.NewSyscallError("epoll_pwait", errno))
-	}
-	startTime := time.Since(l.startTime)
+// runRound calls the handlers of events and the unfinished ones, then what they deferred.
+func (l *loop) runRound(events []unix.EpollEvent) (isIdle bool) {
+	startTime := l.getTime()
 	l.updateParallelism(startTime)
+	l.updateRate(startTime)
 
 	l.mutex.Lock()
 	l.isInRound = !l.isParallel
-	for _, event := range l.events[:count] {
+	for _, event := range events {
 		if w := l.watches[event.Fd]; w != nil {
 			if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 				w.hasHangup.Store(true)
@@ -111,6 +106,7 @@ func (l *loop) runRound() (isIdle bool) {
 			isFirst := w.requestCall()
 			if isFirst {
 				l.ready = append(l.ready, w)
+				w.workingSet.Prefetch()
 			}
 		}
 	}
@@ -126,14 +122,15 @@ func (l *loop) runRound() (isIdle bool) {
 	clear(l.ready[len(unfinished):])
 	l.ready = unfinished
 	l.runDeferred()
-	l.addBusyTime(startTime)
-	return count < maxEventCount && len(l.ready) == 0
+	l.roundEndTime = l.getTime()
+	l.busyTime.Add(int64(l.roundEndTime - startTime))
+	return len(events) < maxEventCount && len(l.ready) == 0
 }
 
 // dispatchCall returns false if w needs another call in the next round.
 func (l *loop) dispatchCall(w *Watch) (isDone bool) {
 	if l.isParallel {
-		go w.runUntilIdle()
+		StartGoroutine(w.runUntilIdle)
 		return true
 	}
 	return w.callHandler()
@@ -149,10 +146,6 @@ func (l *loop) runDeferred() {
 	}
 	clear(functions)
 	l.spareDeferred = functions[:0]
-}
-
-func (l *loop) addBusyTime(startTime time.Duration) {
-	l.busyTime.Add(int64(time.Since(l.startTime) - startTime))
 }
 
 func (l *loop) updateParallelism(now time.Duration) {
@@ -173,5 +166,25 @@ func Defer(function func()) {
 			return
 		}
 	}
-	go function()
+	StartGoroutine(function)
+}
+
+// StartGoroutine is a go statement for the data path: a loop that waits directly yields its processor to the goroutine.
+func StartGoroutine(function func()) {
+	go func() {
+		growStack(0)
+		function()
+	}()
+	if l := processLoop.Load(); l != nil {
+		l.hasWokenGoroutine.Store(true)
+	}
+}
+
+// growStack gives a new goroutine the stack that a handler needs. The runtime unwinds every frame when it copies a
+// stack, so growing inside a handler took a fifth of a busy agent's time.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [handlerStackSize]byte
+	return frame[index]
 }

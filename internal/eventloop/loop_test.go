@@ -17,7 +17,7 @@ const testTimeout = 30 * time.Second
 func watchEventFile(t *testing.T, handler func()) (w *Watch, raiseEvent func()) {
 	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	require.NoError(t, err)
-	w, err = NewWatch(descriptor, handler)
+	w, err = NewWatch(descriptor, handler, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { w.Close(); _ = unix.Close(descriptor) })
 	return w, func() { _, _ = unix.Write(descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }

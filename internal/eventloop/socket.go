@@ -17,6 +17,7 @@ type Socket struct {
 	watch Watch
 	// Each channel holds one notification, which may be spurious.
 	readable, writable chan struct{}
+	isWriterWaiting    atomic.Bool
 	delegate           atomic.Pointer[func() bool]
 	delegationEnded    chan struct{}
 
@@ -43,24 +44,27 @@ func NewSocket(source syscall.RawConn) (*Socket, error) {
 	return s, nil
 }
 
-func notify(channel chan struct{}) {
+func (s *Socket) notify(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
+		s.watch.loop.hasWokenGoroutine.Store(true)
 	default:
 	}
 }
 
 func (s *Socket) handleEvent() {
-	notify(s.writable)
+	if s.isWriterWaiting.Load() {
+		s.notify(s.writable)
+	}
 	handler := s.delegate.Load()
 	if handler == nil {
-		notify(s.readable)
+		s.notify(s.readable)
 		return
 	}
 	canContinue := (*handler)()
 	if !canContinue {
 		s.delegate.Store(nil)
-		notify(s.delegationEnded)
+		s.notify(s.delegationEnded)
 	}
 }
 
@@ -103,6 +107,8 @@ func (s *Socket) Write(function func(descriptor uintptr) bool) error {
 	if isDone {
 		return err
 	}
+	s.isWriterWaiting.Store(true)
+	defer s.isWriterWaiting.Store(false)
 	err = s.setEvents(inputEvents | unix.EPOLLOUT)
 	for !isDone && err == nil {
 		<-s.writable

@@ -4,8 +4,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,6 +15,7 @@ const inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
 type Watch struct {
 	loop       *loop
 	descriptor int
+	workingSet cpucache.Set
 	// requestCount counts the requests for a call that no finished call has
 	// covered. Whoever raises it from 0 calls the handler until it is 0 again.
 	requestCount atomic.Int64
@@ -26,9 +27,9 @@ type Watch struct {
 
 // NewWatch adds descriptor to the loop, edge-triggered. The caller keeps it open
 // until Close. Calls of handler never overlap, may be spurious, and must not block.
-// The first may precede the return of NewWatch.
-func NewWatch(descriptor int, handler func()) (*Watch, error) {
-	w := &Watch{descriptor: descriptor, handler: handler}
+// The first may precede the return of NewWatch. The loop prefetches workingSet, which may be nil, before a call.
+func NewWatch(descriptor int, handler func(), workingSet cpucache.Set) (*Watch, error) {
+	w := &Watch{descriptor: descriptor, handler: handler, workingSet: workingSet}
 	err := w.register()
 	if err != nil {
 		return nil, err
@@ -80,7 +81,7 @@ func (w *Watch) Close() {
 func (w *Watch) Trigger() {
 	isFirst := w.requestCall()
 	if isFirst {
-		go w.runUntilIdle()
+		StartGoroutine(w.runUntilIdle)
 	}
 }
 
@@ -89,9 +90,9 @@ func (w *Watch) requestCall() (isFirst bool) { return w.requestCount.Add(1) == 1
 
 func (w *Watch) runUntilIdle() {
 	for isIdle := false; !isIdle; {
-		startTime := time.Since(w.loop.startTime)
+		startTime := w.loop.getTime()
 		isIdle = w.callHandler()
-		w.loop.addBusyTime(startTime)
+		w.loop.busyTime.Add(int64(w.loop.getTime() - startTime))
 	}
 }
 

@@ -52,6 +52,10 @@ const (
 	FlagContinue  = 0x40 // Login and Text.
 )
 
+// FlagNeighbor, in a SCSI Response or a final Data-In, says that another session syncs small writes.
+// The bit is reserved, so only a session that negotiated KeyFlushReceipt gets it.
+const FlagNeighbor = 0x20
+
 // Task attributes, in the low bits of a SCSI Command's flags (§11.3.1).
 const (
 	AttributeMask    = 0x07

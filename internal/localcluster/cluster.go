@@ -26,6 +26,8 @@ import (
 type Cluster struct {
 	// Units has one entry per replica; the replicas of a unit are adjacent.
 	Servers, Units, Agents []*Node
+	// Spares are the slots that start without a unit, named spare0 and so on.
+	Spares []*Node
 	// Directory holds the configuration and credentials of every node.
 	Directory deployment.Directory
 	// AdminConfig lists the servers' addresses and the administrator's credentials.
@@ -98,8 +100,8 @@ func (c *Cluster) prepareDirectory() error {
 	return c.generateNodes()
 }
 
-// Nodes returns the units, the servers and the agents, in that order.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Units, c.Servers, c.Agents) }
+// Nodes returns the units, the spares, the servers and the agents, in that order.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Units, c.Spares, c.Servers, c.Agents) }
 
 // FindNode returns the node called name, or nil.
 func (c *Cluster) FindNode(name string) *Node {
@@ -119,7 +121,7 @@ func (c *Cluster) IssueHostCredentials(name string) (string, error) {
 // Start starts every node that is not running and waits until the cluster accepts I/O.
 // It does not wait for a node that an administration command has removed.
 func (c *Cluster) Start(ctx context.Context) error {
-	nodes := slices.Concat(c.Units, c.Servers)
+	nodes := slices.Concat(c.Units, c.Spares, c.Servers)
 	if err := startNodes(nodes); err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 func (c *Cluster) StartAgents(ctx context.Context) error {
 	var hosts []admin.Host
 	if err := waitUntil(ctx, c.Servers, func(ctx context.Context) (err error) {
-		hosts, err = admin.ListHosts.Call(ctx, c.Admin, admin.Empty{})
+		hosts, err = admin.ListHosts.Call(ctx, c.Admin, admin.Page{})
 		return err
 	}); err != nil {
 		return err
@@ -167,7 +169,7 @@ func startNodes(nodes []*Node) error {
 
 // Stop shuts down the agents, then the servers, then the units, so that each can finish its I/O.
 func (c *Cluster) Stop() {
-	for _, nodes := range [][]*Node{c.Agents, c.Servers, c.Units} {
+	for _, nodes := range [][]*Node{c.Agents, c.Servers, slices.Concat(c.Units, c.Spares)} {
 		applyConcurrently(nodes, (*Node).Stop)
 	}
 }

@@ -24,7 +24,7 @@ type ManifestNode struct {
 // WriteManifest writes cluster.json to the cluster's directory.
 func (c *Cluster) WriteManifest() error {
 	manifest := Manifest{AdminConfigPath: c.Directory.AdminConfigPath()}
-	for _, node := range slices.Concat(c.Servers, c.Units, c.Agents) {
+	for _, node := range slices.Concat(c.Servers, c.Units, c.Spares, c.Agents) {
 		if started := node.process.Load(); started != nil { // A script that signals pid 0 would hit its own process group.
 			manifest.Nodes = append(manifest.Nodes, ManifestNode{node, started.Pid})
 		}

@@ -141,12 +141,15 @@ func (n *Node) reapProcess(command *exec.Cmd, p *process) {
 }
 
 // Kill sends SIGKILL and waits for the exit. It has no effect on a node that is not running.
-func (n *Node) Kill() { n.terminateProcess(syscall.SIGKILL) }
+func (n *Node) Kill() { n.terminateProcess(syscall.SIGKILL, stopTimeout) }
 
 // Stop is like Kill, but first lets the node shut down on SIGTERM.
-func (n *Node) Stop() { n.terminateProcess(syscall.SIGTERM) }
+func (n *Node) Stop() { n.StopWithTimeout(stopTimeout) }
 
-func (n *Node) terminateProcess(signal syscall.Signal) {
+// StopWithTimeout is Stop that sends SIGKILL only after timeout.
+func (n *Node) StopWithTimeout(timeout time.Duration) { n.terminateProcess(syscall.SIGTERM, timeout) }
+
+func (n *Node) terminateProcess(signal syscall.Signal, timeout time.Duration) {
 	p := n.getRunningProcess()
 	if p == nil {
 		return
@@ -155,7 +158,7 @@ func (n *Node) terminateProcess(signal syscall.Signal) {
 	p.isExitExpected.Store(true)
 	_ = p.Signal(signal)
 	_ = p.Signal(syscall.SIGCONT)
-	defer time.AfterFunc(stopTimeout, func() { _ = p.Kill() }).Stop()
+	defer time.AfterFunc(timeout, func() { _ = p.Kill() }).Stop()
 	<-p.exited
 }
 
@@ -197,7 +200,7 @@ func (n *Node) ReadLogTail(maxBytes int) []byte {
 
 // WaitUntilReady waits until the node's /readyz succeeds. It fails at once if the node exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	return waitUntil(ctx, []*Node{n}, n.checkReadiness)
+	return waitUntil(ctx, []*Node{n}, n.CheckReadiness)
 }
 
 // getUnexpectedExit returns the error of a node that exited by itself and has not been restarted.
@@ -208,7 +211,8 @@ func (n *Node) getUnexpectedExit() error {
 	return nil
 }
 
-func (n *Node) checkReadiness(ctx context.Context) error {
+// CheckReadiness asks the node once whether it is ready.
+func (n *Node) CheckReadiness(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.BaseURL+"/readyz", nil)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/deployment"
@@ -19,7 +20,7 @@ const (
 	maxAgentCount = 2048
 )
 
-// Options describes a local cluster. The counts, UnitSize and UnitDirectory
+// Options describes a local cluster. The counts, UnitSize, HealingTimeout and UnitDirectory
 // apply only when the cluster is created.
 type Options struct {
 	// Directory holds the configuration, credentials, logs and data of the nodes.
@@ -36,6 +37,10 @@ type Options struct {
 	// AgentCount may be 0: a host without an agent needs only Cluster.IssueHostCredentials.
 	AgentCount int
 	UnitSize   config.Size
+	// SpareSlotCount free replica slots enable healing. Each unit process is then a failure domain of its own.
+	SpareSlotCount int
+	// HealingTimeout is healing.timeout in a cluster with spare slots.
+	HealingTimeout time.Duration
 
 	// FaultInjection enables every node's fault controls.
 	FaultInjection bool
@@ -66,6 +71,8 @@ func (o *Options) resolveDefaults() (err error) {
 		return fmt.Errorf("unit replica count %d is invalid; use 1 or 2", o.UnitReplicaCount)
 	case o.UnitCount < 0 || o.UnitCount > maxUnitCount:
 		return fmt.Errorf("unit count %d is invalid; use at most %d", o.UnitCount, maxUnitCount)
+	case o.SpareSlotCount < 0 || o.SpareSlotCount > maxUnitCount:
+		return fmt.Errorf("spare slot count %d is invalid; use 0 to %d", o.SpareSlotCount, maxUnitCount)
 	case o.AgentCount < 0 || o.AgentCount > maxAgentCount:
 		return fmt.Errorf("host count %d is invalid; use 0 to %d", o.AgentCount, maxAgentCount)
 	}
@@ -81,7 +88,7 @@ func (o *Options) resolveDefaults() (err error) {
 }
 
 func (o *Options) countPorts() int {
-	return deployment.CountPorts(o.ServerCount, o.UnitCount*o.UnitReplicaCount, o.AgentCount)
+	return deployment.CountPorts(o.ServerCount, o.UnitCount*o.UnitReplicaCount+o.SpareSlotCount, o.AgentCount)
 }
 
 func (o *Options) getHooks() deployment.Hooks {

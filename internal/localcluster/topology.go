@@ -27,6 +27,7 @@ func (c *Cluster) AddUnitReplica(unitName, name string) (*Node, error) {
 func (c *Cluster) GetOptions() Options {
 	options := c.options
 	options.ServerCount, options.UnitCount, options.AgentCount = len(c.Servers), len(c.description.Units), len(c.Agents)
+	options.SpareSlotCount, options.HealingTimeout = len(c.Spares), c.description.Healing.GetTimeout()
 	if units := c.description.Units; len(units) > 0 {
 		options.UnitSize, options.UnitReplicaCount = units[0].Size, len(units[0].Replicas)
 	}
@@ -35,6 +36,9 @@ func (c *Cluster) GetOptions() Options {
 
 func (c *Cluster) describeNewCluster() {
 	c.description.Name = "local"
+	if c.options.SpareSlotCount > 0 {
+		c.description.Healing.Timeout = &config.Duration{Duration: c.options.HealingTimeout}
+	}
 	for index := range c.options.ServerCount {
 		c.describeServer(fmt.Sprint("server", index))
 	}
@@ -46,6 +50,9 @@ func (c *Cluster) describeNewCluster() {
 			c.describeUnitReplica(name, name+"b")
 		}
 	}
+	for index := range c.options.SpareSlotCount {
+		c.description.Slots = append(c.description.Slots, deployment.Slot{Node: c.describeUnitProcess(fmt.Sprint("spare", index)), Size: c.options.UnitSize})
+	}
 	for index := range c.options.AgentCount {
 		c.describeHost(fmt.Sprint("host", index))
 	}
@@ -55,8 +62,18 @@ func (c *Cluster) describeServer(name string) {
 	c.description.Servers = append(c.description.Servers, c.describeNode(name, c.options.Directory))
 }
 
+// describeUnitProcess gives the node a machine of the same name, if the cluster heals.
+func (c *Cluster) describeUnitProcess(name string) deployment.Node {
+	node := c.describeNode(name, c.options.UnitDirectory)
+	if c.description.Healing.Timeout != nil {
+		node.Machine = name
+		c.description.Machines = append(c.description.Machines, deployment.Machine{Name: name, Address: loopbackAddress})
+	}
+	return node
+}
+
 func (c *Cluster) describeUnitReplica(unitName, name string) {
-	replica := c.describeNode(name, c.options.UnitDirectory)
+	replica := c.describeUnitProcess(name)
 	for index := range c.description.Units {
 		if unit := &c.description.Units[index]; unit.Name == unitName {
 			unit.Replicas, unit.IsUnmirrored = append(unit.Replicas, replica), false
@@ -85,7 +102,7 @@ func (c *Cluster) describeNode(name, dataRoot string) deployment.Node {
 }
 
 func (c *Cluster) countAssignedPorts() int {
-	replicaCount := 0
+	replicaCount := len(c.description.Slots)
 	for _, unit := range c.description.Units {
 		replicaCount += len(unit.Replicas)
 	}
@@ -124,6 +141,9 @@ func (c *Cluster) generateNodes() (err error) {
 			err = errors.Join(err, c.appendNode(&c.Units, replica.Name, RoleUnit))
 		}
 	}
+	for _, slot := range c.description.Slots {
+		err = errors.Join(err, c.appendNode(&c.Spares, slot.Name, RoleUnit))
+	}
 	for _, host := range c.description.Hosts {
 		err = errors.Join(err, c.appendNode(&c.Agents, host.Name, RoleAgent))
 	}
@@ -159,7 +179,9 @@ func (n *Node) loadAddresses() (err error) {
 		err = config.Load(n.ConfigPath, &unit)
 		common, n.Unit, n.TargetName = unit.Node, unit.UnitName, unit.TargetName
 		n.ISCSIAddress, n.ControlAddress = unit.ISCSIAddress, unit.ControlAddress
-		n.ISCSIURL = fmt.Sprintf("iscsi://%s/%s/0", unit.ISCSIAddress, unit.TargetName)
+		if unit.TargetName != "" {
+			n.ISCSIURL = fmt.Sprintf("iscsi://%s/%s/0", unit.ISCSIAddress, unit.TargetName)
+		}
 	case RoleAgent:
 		agent := config.NewAgent()
 		err = config.Load(n.ConfigPath, &agent)

@@ -171,7 +171,7 @@ func (s *State) closeReuseLogs() {
 	}
 }
 
-// countIdentityRecord makes room for the stamps of a third-party unit whose reuse log is closed before its first zeroing.
+// countIdentityRecord reserves space for the stamps of a third-party unit whose reuse log is closed before its first zeroing.
 func (u *Unit) countIdentityRecord() {
 	if u.Incarnation != 0 {
 		u.ZeroingCount = max(u.ZeroingCount, 1)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -46,6 +47,11 @@ type Attachment struct {
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.
 func (a Attachment) IsInUse() bool { return a.Role.IsMember() || a.Role.IsWritable() && a.Client != 0 }
+
+// HasInstancePrefix reports whether a.Instance is a client of host whose owner begins with prefix.
+func (a Attachment) HasInstancePrefix(host, prefix string) bool {
+	return strings.HasPrefix(string(a.Instance), string(ClientIdentity{Host: host, Owner: prefix}.getOwnerID()))
+}
 
 // deriveRole completes an attachment that was stored without a role.
 func (a *Attachment) deriveRole(image Image) {

@@ -26,6 +26,7 @@ func (s *State) Check() []string {
 	c.checkClients()
 	c.checkLayouts()
 	c.checkTallies()
+	c.checkSlots()
 	return c.problems
 }
 

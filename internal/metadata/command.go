@@ -28,6 +28,8 @@ type Header struct {
 	// Waited is how long the operation has been blocked, by a recall or an election.
 	// It becomes the duration of the takeover or failover event that the command logs.
 	Waited time.Duration
+	// AdminRequest is zero unless the command is the effect of an operator's request with an idempotency key.
+	AdminRequest AdminRequest `since:"7"`
 }
 
 // An entry is entryVersion, an opcode, a Header and a command.
@@ -110,7 +112,7 @@ func (s *State) Apply(entry []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.now, s.waited, s.requiredChange = header.Time, header.Waited, requiredChange{}
+	s.now, s.waited, s.requiredChange, s.unitChanges = header.Time, header.Waited, requiredChange{}, UnitChanges{}
 	savedCounters := s.last
 	result, err := s.executeContained(header.Request, code, body)
 	if err != nil {
@@ -118,8 +120,10 @@ func (s *State) Apply(entry []byte) (any, error) {
 		s.last = savedCounters
 		return nil, err
 	}
+	s.recordAdminRequest(header.AdminRequest)
 	s.undo.Commit()
 	s.advanceArchive(entry)
+	s.unitChanges.AffectsAll = s.unitChanges.AffectsAll || s.last.affectsAllUnits(savedCounters)
 	return result, nil
 }
 

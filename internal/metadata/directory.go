@@ -91,6 +91,17 @@ func (s *State) ReadDirectory(directory base.FileID, after Cookie) iter.Seq2[Dir
 	}
 }
 
+// ScanNames iterates over the names of directory from first on, in the order of their bytes, with their files.
+func (s *State) ScanNames(directory base.FileID, first string) iter.Seq2[string, File] {
+	return func(yield func(string, File) bool) {
+		for name, entry := range s.entriesByName.ScanFrom(directory, first) {
+			if file, _ := s.files.Get(entry.File); !yield(name, file) {
+				return
+			}
+		}
+	}
+}
+
 // addEntry links file into directory under an unused name.
 func (s *State) addEntry(directory base.FileID, name string, file File) (ChangeInfo, error) {
 	if _, found, err := s.findEntry(directory, name); err != nil {

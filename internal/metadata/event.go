@@ -19,6 +19,7 @@ const (
 	EventMirror     EventKind = "mirror"     // A unit.
 	EventUpgrade    EventKind = "upgrade"    // The word "cluster".
 	EventHost       EventKind = "host"       // A host.
+	EventHealing    EventKind = "healing"    // A machine, a disk, a slot, or the word "cluster".
 )
 
 // Event is an entry of the event log, which keeps the last MaxEvents.

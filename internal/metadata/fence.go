@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -43,13 +44,21 @@ func (s *State) FindKeyHolder(key base.Key) (Client, bool) {
 }
 
 // ListKeyHolders returns the clients that have a live key, ordered by key.
-func (s *State) ListKeyHolders() (holders []Client) {
-	for _, id := range s.clientsByKey.All() {
-		client, _ := s.clients.Get(id)
-		holders = append(holders, client)
+func (s *State) ListKeyHolders() []Client { return slices.Collect(s.ScanKeyHolders()) }
+
+// ScanKeyHolders iterates over ListKeyHolders.
+func (s *State) ScanKeyHolders() iter.Seq[Client] {
+	return func(yield func(Client) bool) {
+		for _, id := range s.clientsByKey.All() {
+			if client, _ := s.clients.Get(id); !yield(client) {
+				return
+			}
+		}
 	}
-	return holders
 }
+
+// ListLiveKeys returns the sorted keys of ListKeyHolders.
+func (s *State) ListLiveKeys() []base.Key { return s.clientsByKey.Keys() }
 
 // HighestKey returns the last host key issued. A key up to it that is not live is dead permanently.
 func (s *State) HighestKey() base.Key { return s.last.Key }
@@ -96,6 +105,7 @@ func (s *State) fenceClient(id base.ClientID, cause string) {
 	if s.writesThrough() && len(layouts) > 0 {
 		s.evictOldestClaims(client.Host)
 	}
+	s.unitChanges.AffectsAll = true
 	s.advanceFence(fence)
 }
 
@@ -109,11 +119,32 @@ type ConfirmFence struct {
 }
 
 func (c ConfirmFence) apply(s *State) (None, error) {
-	s.raiseFlushCounters(UnitFlushCounter{c.Unit, c.FlushCounter})
-	for _, key := range c.Keys {
+	return ConfirmFences{[]ConfirmFence{c}}.apply(s)
+}
+
+// ConfirmFences has the effect of its Confirmations, and scans the layouts of each key only once.
+type ConfirmFences struct {
+	Confirmations []ConfirmFence
+}
+
+func (c ConfirmFences) apply(s *State) (None, error) {
+	var keys []base.Key
+	confirmedUnits := map[base.Key][]base.UnitID{}
+	for _, confirmation := range c.Confirmations {
+		s.raiseFlushCounters(UnitFlushCounter{confirmation.Unit, confirmation.FlushCounter})
+		s.unitChanges.IDs = append(s.unitChanges.IDs, confirmation.Unit) // It may have further keys to preempt.
+		for _, key := range confirmation.Keys {
+			if confirmedUnits[key] == nil {
+				keys = append(keys, key)
+			}
+			confirmedUnits[key] = append(confirmedUnits[key], confirmation.Unit)
+		}
+	}
+	for _, key := range keys {
 		fence, _ := s.fences.Get(key)
-		if index := slices.Index(fence.PendingUnits, c.Unit); index >= 0 {
-			fence.PendingUnits = slices.Concat(fence.PendingUnits[:index], fence.PendingUnits[index+1:])
+		isConfirmed := func(unit base.UnitID) bool { return slices.Contains(confirmedUnits[key], unit) }
+		if slices.ContainsFunc(fence.PendingUnits, isConfirmed) {
+			fence.PendingUnits = slices.DeleteFunc(slices.Clone(fence.PendingUnits), isConfirmed)
 			s.advanceFence(fence)
 		}
 	}

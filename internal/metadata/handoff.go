@@ -135,6 +135,15 @@ type StartDestination struct {
 	Attachment base.AttachmentID
 }
 
+// CheckStartDestination returns the *ConflictError with which command would fail, or nil.
+func (s *State) CheckStartDestination(command StartDestination) error {
+	ownership := s.GetOwnership(command.File)
+	if ownership.GetRole(command.Attachment) == RoleDestination && ownership.CheckPin(ownership.findAttachment(command.Attachment).Host) == nil {
+		return s.CheckNoLayouts(command.File)
+	}
+	return nil
+}
+
 func (c StartDestination) apply(s *State) (None, error) {
 	ownership := s.GetOwnership(c.File)
 	switch ownership.GetRole(c.Attachment) {

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -37,4 +38,20 @@ func TestRestartOfAnOldSourceMarksItsDestination(t *testing.T) {
 		attachment, _ := f.FindAttachment(f.image, destination.Attachment)
 		requireEqual(f.fixture, "HasRestartedSource", attachment.HasRestartedSource, retentionID == 0)
 	}
+}
+
+// The leader proposes the start behind a return that is not applied yet, and that may release nothing.
+func TestDestinationStartsOnlyAfterItsSourceHasReturnedItsLayout(t *testing.T) {
+	f := newImageFixture(t)
+	destination := f.addDestination()
+	mustApply(f.fixture, f.newWrite(f.holder))
+	start := StartDestination{f.image, destination.Attachment}
+	requireEqual(f.fixture, "CheckStartDestination finds a conflict", errors.As(f.CheckStartDestination(start), new(*ConflictError)), true)
+	requireConflict(f.fixture, start, f.hosts[0])
+	f.requireRole(destination, RoleDestination)
+
+	f.returnLayout(f.hosts[0], f.image)
+	requireEqual(f.fixture, "error of CheckStartDestination", f.CheckStartDestination(start), nil)
+	mustApply(f.fixture, start)
+	f.requireRole(destination, RoleHolder)
 }

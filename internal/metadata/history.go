@@ -97,12 +97,19 @@ func (c RecordDisks) apply(s *State) (None, error) {
 }
 
 // AcknowledgeDisk ends the warning about the replaced disk of Node, if there is one.
+// Otherwise, if Node names a unit that is missing a replica, it declares that unit unmirrored.
 type AcknowledgeDisk struct {
 	Node string
 }
 
 func (c AcknowledgeDisk) apply(s *State) (None, error) {
 	record, found := s.disks.Get(c.Node)
+	if unit, err := s.LookupUnit(c.Node); err == nil && unit.IsMissingReplica && record.ReplacementTime == 0 {
+		unit.IsMissingReplica = false
+		s.units.Set(unit.ID, unit)
+		s.logEvent(Event{Kind: EventMirror, Subject: unit.Name, Cause: "declared unmirrored"})
+		return None{}, nil
+	}
 	if !found {
 		return None{}, fmt.Errorf("server or unit replica %q: %w", c.Node, ErrNotFound)
 	}

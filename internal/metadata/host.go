@@ -24,6 +24,8 @@ type Host struct {
 	// SecretHistory is an input to the CHAP secret of a host that was added to a restored cluster. The
 	// replaced history may have had that host too, whose iSCSI session and cached layouts must not revive.
 	SecretHistory base.HistoryID `since:"4"`
+	// AwaitedOwners had a client before a restore, and have not presented its flush receipts since.
+	AwaitedOwners []ownerDigest `since:"7"`
 }
 
 // IsOperatorDefined reports whether the operator added h, with its addresses or

@@ -54,6 +54,7 @@ type Image struct {
 // inheritSettings gives f what the operator has chosen for replaced.
 func (f *File) inheritSettings(replaced File) {
 	f.Placement, f.HasHashedSerial = replaced.Placement, replaced.HasHashedSerial
+	f.SectorSize, f.Limits = cmp.Or(f.SectorSize, replaced.SectorSize), replaced.Limits
 	if f.IsImage && replaced.Image.Pinned {
 		f.Image.Pinned, f.Image.Host = true, replaced.Image.Host
 	}
@@ -85,6 +86,8 @@ type CreateImage struct {
 	Placement Placement
 	// Verifier, if set, makes a repeated command return the image that it created.
 	Verifier *Verifier
+	// SectorSize is that of File.
+	SectorSize uint32 `since:"7"`
 }
 
 func (c CreateImage) apply(s *State) (File, error) {
@@ -93,6 +96,9 @@ func (c CreateImage) apply(s *State) (File, error) {
 	}
 	if size := c.Placement.ExtentSize; size != 0 && (bits.OnesCount64(size) != 1 || size < base.BlockSize || size > MaxExtentSize) {
 		return File{}, fmt.Errorf("%w: extent size %d is not a power of two from %d to %d", ErrInvalid, size, base.BlockSize, MaxExtentSize)
+	}
+	if c.SectorSize != 0 && c.SectorSize != base.SectorSize && c.SectorSize != base.BlockSize {
+		return File{}, fmt.Errorf("%w: sector size %d is neither %d nor %d", ErrInvalid, c.SectorSize, base.SectorSize, base.BlockSize)
 	}
 	if c.Shared && c.Pinned {
 		return File{}, fmt.Errorf("%w: a shared image cannot be pinned", ErrInvalid)
@@ -103,7 +109,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 		return File{}, err
 	}
 	file := created.File
-	file.Placement, file.CreateVerifier = c.Placement, c.Verifier
+	file.Placement, file.CreateVerifier, file.SectorSize = c.Placement, c.Verifier, c.SectorSize
 	if !c.Shared {
 		file.IsImage, file.Image = true, Image{Name: c.Name, Pinned: c.Pinned}
 		s.recordNaming(&file.Image)

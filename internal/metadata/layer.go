@@ -42,6 +42,8 @@ type Layering struct {
 	RollbackTarget LayerID
 	// SnapshotName is empty unless the file is a snapshot.
 	SnapshotName string
+	// ContentID is set for a snapshot.
+	ContentID base.ContentID
 }
 
 // IsLayered reports whether f is read through a layer.

@@ -116,6 +116,22 @@ func (s *State) ListLayerExtents(id LayerID, start base.FileOffset) (extents []b
 	return extents
 }
 
+// ListSweepRanges returns, in the order to search them, the ranges of a unit in which a layer can have pages outside the extents that it sees.
+// Zeroing drops a page, so only a restore leaves one that needs the last range, which is the whole unit.
+func (s *State) ListSweepRanges(id LayerID, unitID base.UnitID) (ranges []base.DeviceRange) {
+	owner := s.GetLayer(id).File
+	template := s.findAncestor(id, func(ancestor Layer) bool { return ancestor.File != owner })
+	for _, level := range s.getLayerView(template.ID).levels { // A flattened clone has inherited them.
+		for extent := range s.committed.scan(level.File, allBlocks) {
+			if extent.Unit == unitID {
+				ranges = append(ranges, extent.StorageRange())
+			}
+		}
+	}
+	unit, _ := s.units.Get(unitID)
+	return slices.Concat(base.MergeRanges(ranges), s.ListDirtyRanges(unitID, -1, unit.Size), []base.DeviceRange{{End: base.DeviceOffset(unit.Size)}})
+}
+
 // ForgetLayer follows the durable erasure of a layer from its units. Its child gets its parent.
 type ForgetLayer struct {
 	Layer LayerID
@@ -155,6 +171,8 @@ type HomeCopy struct {
 	base.Extent
 	// Handle is base.PlainHandle if that layer has no row on the extent's unit, and so nothing to copy.
 	Handle base.LayerHandle
+	// IsHead is set if that layer is written, so it must own all of the extent at home before that becomes plain.
+	IsHead bool
 }
 
 // findCommonAncestor returns the one of layers that is an ancestor of all others which see the extents of birth.
@@ -190,7 +208,7 @@ func (s *State) ListHomeCopies(id base.FileID, start base.FileOffset) (copies []
 		if !found {
 			handle = base.PlainHandle
 		}
-		copies = append(copies, HomeCopy{extent, handle})
+		copies = append(copies, HomeCopy{extent, handle, ancestor.ID == file.Layering.Layer})
 	}
 	return copies
 }

@@ -125,21 +125,34 @@ func (c CreateClones) apply(s *State) (None, error) {
 		if index < 0 {
 			return None{}, fmt.Errorf("%w: layer %d is not that of a clone of %q", ErrLayersChanged, head.ID, snapshot.Image.Name)
 		}
-		clone := File{
-			ID: head.File, Type: TypeRegular, Mode: imageMode, LinkCount: 1, Size: snapshot.Size,
-			AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now, CreateVerifier: prepared.Verifier, Placement: snapshot.Placement,
-			IsImage: true, Image: Image{Name: prepared.Name}, HasHashedSerial: true, Layering: Layering{Layer: head.ID, Parent: head.Parent},
-		}
-		if _, err := s.addEntry(RootID, prepared.Name, clone); err != nil {
+		clone := s.newClone(head.File, prepared.Name, snapshot.File, head.Parent)
+		clone.Layering.Layer, clone.CreateVerifier = head.ID, prepared.Verifier
+		// The clone depends on the snapshot's units anyway, so its own extents start there too.
+		if err := s.addClone(&clone, append(head.ListUnits(), sources[index].HomeUnit)[0]); err != nil {
 			return None{}, err
 		}
-		// The clone depends on the snapshot's units anyway, so its own extents start there too.
-		s.setHomeUnit(&clone, append(head.ListUnits(), sources[index].HomeUnit)[0])
-		s.storeChanged(&clone)
 		s.setLayerStatus(head.ID, LayerLive, 0)
 		if prepared.IsCopy {
 			s.recordCopy(c.Snapshot, clone)
 		}
 	}
 	return None{}, nil
+}
+
+// newClone returns an image without a head that inherits from layer parent, and has the size of template.
+func (s *State) newClone(id base.FileID, name string, template File, parent LayerID) File {
+	return File{
+		ID: id, Type: TypeRegular, Mode: imageMode, LinkCount: 1, Size: template.Size,
+		AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now, Placement: template.Placement, SectorSize: template.SectorSize,
+		IsImage: true, Image: Image{Name: name}, HasHashedSerial: true, Layering: Layering{Parent: parent},
+	}
+}
+
+func (s *State) addClone(clone *File, home base.UnitID) error {
+	if _, err := s.addEntry(RootID, clone.Image.Name, *clone); err != nil {
+		return err
+	}
+	s.setHomeUnit(clone, home)
+	s.storeChanged(clone)
+	return nil
 }

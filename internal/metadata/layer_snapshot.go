@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +17,7 @@ import (
 
 const (
 	snapshotSeparator = "@"
-	// maxSnapshotUsagePercent leaves room for the overwrites that follow a snapshot.
+	// maxSnapshotUsagePercent leaves space for the overwrites that follow a snapshot.
 	maxSnapshotUsagePercent = 90
 )
 
@@ -58,7 +60,7 @@ func (s *State) findSnapshotEntry(directory base.FileID, name string) (File, boo
 		return File{}, false
 	}
 	entry, _ := s.entriesByName.Get(directory, name[:index])
-	return s.FindSnapshot(SnapshotSpec{entry.File, name[index+len(snapshotSeparator):]})
+	return s.FindSnapshot(SnapshotSpec{Image: entry.File, Name: name[index+len(snapshotSeparator):]})
 }
 
 // checkNotSnapshot refuses every change of a snapshot, except those of this file's commands.
@@ -87,7 +89,7 @@ func (s *State) checkNewSnapshotName(image File, name string) (string, error) {
 		return "", fmt.Errorf("%w: %w", ErrBadName, err)
 	}
 	_, isEntry := s.entriesByName.Get(RootID, fullName)
-	if _, isSnapshot := s.FindSnapshot(SnapshotSpec{image.ID, name}); isEntry || isSnapshot {
+	if _, isSnapshot := s.FindSnapshot(SnapshotSpec{Image: image.ID, Name: name}); isEntry || isSnapshot {
 		return "", fmt.Errorf("%q %w", fullName, ErrExists)
 	}
 	return fullName, nil
@@ -97,6 +99,10 @@ func (s *State) checkNewSnapshotName(image File, name string) (string, error) {
 type SnapshotSpec struct {
 	Image base.FileID
 	Name  string
+	// ContentID is that of the snapshot which a new one equals, or 0.
+	ContentID base.ContentID
+	// Writer, unless 0, must still be the writer of the image. Otherwise a rollback or a guest may have changed what it wrote.
+	Writer base.AttachmentID
 }
 
 // HasSnapshots reports whether the command with verifier has created all of specs.
@@ -108,26 +114,29 @@ func (s *State) HasSnapshots(specs []SnapshotSpec, verifier *Verifier) bool {
 }
 
 // checkNewSnapshot returns the image of spec, if nothing but its layouts prevents the snapshot.
-func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, fullName string, err error) {
+func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, err error) {
 	if image, err = s.getRegularFile(spec.Image); err != nil {
-		return image, "", err
+		return image, err
 	}
 	if !image.IsImage {
-		return image, "", fmt.Errorf("%w: file %d is shared, and only an image with a single writer can have them", ErrLayered, image.ID)
+		return image, fmt.Errorf("%w: file %d is shared, and only an image with a single writer can have them", ErrLayered, image.ID)
+	}
+	if spec.Writer != 0 && spec.Writer != image.Image.Writer {
+		return image, fmt.Errorf("%w: attachment %d is no longer the writer of image %q, which may have changed since", ErrInvalid, spec.Writer, image.Image.Name)
 	}
 	if len(s.snapshotsByName.Keys(image.ID)) >= MaxSnapshotsPerImage {
-		return image, "", fmt.Errorf("%w: image %q has %d snapshots", ErrLimit, image.Image.Name, MaxSnapshotsPerImage)
+		return image, fmt.Errorf("%w: image %q has %d snapshots", ErrLimit, image.Image.Name, MaxSnapshotsPerImage)
 	}
 	for _, id := range s.ListFileUnits(image) {
 		if unit, _ := s.units.Get(id); unit.Draining || unit.Conversion != ConversionNone {
-			return image, "", fmt.Errorf("%w: unit %q of image %q is being drained or converted; wait for that", ErrLayered, unit.Name, image.Image.Name)
+			return image, fmt.Errorf("%w: unit %q of image %q is being drained or converted; wait for that", ErrLayered, unit.Name, image.Image.Name)
 		}
 	}
-	fullName, err = s.checkNewSnapshotName(image, spec.Name)
-	return image, fullName, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image), s.checkLayersAtRest(image.ID))
+	_, err = s.checkNewSnapshotName(image, spec.Name)
+	return image, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image), s.checkLayersAtRest(image.ID))
 }
 
-func (s *State) checkRoomForSnapshot(id base.UnitID) error {
+func (s *State) checkSpaceForSnapshot(id base.UnitID) error {
 	if space := s.GetUnitSpace(id); space.Allocated >= space.Total/100*maxSnapshotUsagePercent {
 		unit, _ := s.units.Get(id)
 		return fmt.Errorf("%w: unit %q is at least %d%% full, and the overwrites after a snapshot need space", ErrNoSpace, unit.Name, maxSnapshotUsagePercent)
@@ -152,7 +161,7 @@ func (c PrepareSnapshots) apply(s *State) (prepared []PreparedSnapshot, err erro
 		return nil, fmt.Errorf("%w: a group has 1 to %d images, not %d", ErrInvalid, MaxImagesPerGroup, len(c.Specs))
 	}
 	for index, spec := range c.Specs {
-		image, _, err := s.checkNewSnapshot(spec)
+		image, err := s.checkNewSnapshot(spec)
 		if err != nil {
 			return nil, err
 		}
@@ -175,7 +184,7 @@ func (s *State) prepareHead(image File) (frozen, head Layer, err error) {
 		frozen, err = s.addLayer(image.ID, 0, s.usage.Keys(image.ID))
 	}
 	for _, unit := range frozen.ListUnits() {
-		err = cmp.Or(err, s.checkRoomForSnapshot(unit))
+		err = cmp.Or(err, s.checkSpaceForSnapshot(unit))
 	}
 	if err == nil {
 		head, err = s.addLayer(image.ID, frozen.ID, nil)
@@ -200,28 +209,40 @@ func (c CommitSnapshots) apply(s *State) (None, error) {
 }
 
 func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) error {
-	image, fullName, err := s.checkNewSnapshot(prepared.SnapshotSpec)
+	image, err := s.checkNewSnapshot(prepared.SnapshotSpec)
 	if !mutation.IsDisabled(mutation.RecallBeforeSnapshot) {
 		err = cmp.Or(err, s.CheckNoLayouts(prepared.Image))
 	}
 	if err = cmp.Or(err, s.checkTail(image, MaxFileSize), s.checkPreparedHead(image, prepared)); err != nil {
 		return err
 	}
-	s.last.File++
-	snapshot := File{
-		ID: s.last.File, Type: TypeRegular, Mode: image.Mode &^ 0o222, UID: image.UID, GID: image.GID, LinkCount: 1, Size: image.Size,
-		AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now, CreateVerifier: verifier, HomeUnit: image.HomeUnit, Placement: image.Placement,
-		IsImage: true, Image: Image{Name: fullName}, HasHashedSerial: true, Layering: Layering{Layer: prepared.Frozen, SnapshotName: prepared.Name},
-	}
-	s.storeChanged(&snapshot)
-	s.snapshotsByName.Set(image.ID, prepared.Name, snapshot.ID)
-	s.recordCopySnapshot(image, snapshot.ID)
-	s.setLayerStatus(prepared.Frozen, LayerLive, snapshot.ID)
+	s.recordCopySnapshot(image, s.addSnapshot(image, prepared.SnapshotSpec, prepared.Frozen, verifier).ID)
 	s.setLayerStatus(prepared.Head, LayerLive, 0)
 	image.Layering.Layer, image.Layering.PlainFrom = prepared.Head, prepared.Head
 	s.files.Set(image.ID, image)
-	s.recordSnapshotNameChange()
 	return nil
+}
+
+// addSnapshot creates the file that reads layer frozen of image.
+func (s *State) addSnapshot(image File, spec SnapshotSpec, frozen LayerID, verifier *Verifier) File {
+	s.last.File++
+	snapshot := File{
+		ID: s.last.File, Type: TypeRegular, Mode: image.Mode &^ 0o222, UID: image.UID, GID: image.GID, LinkCount: 1, Size: image.Size,
+		AccessTime: s.now, ModifyTime: s.now, CreateTime: s.now, CreateVerifier: verifier, HomeUnit: image.HomeUnit, Placement: image.Placement, SectorSize: image.SectorSize,
+		IsImage: true, Image: Image{Name: image.Image.Name + snapshotSeparator + spec.Name}, HasHashedSerial: true,
+		Layering: Layering{Layer: frozen, SnapshotName: spec.Name, ContentID: cmp.Or(spec.ContentID, s.computeContentID(s.last.File))},
+	}
+	s.storeChanged(&snapshot)
+	s.snapshotsByName.Set(image.ID, spec.Name, snapshot.ID)
+	s.setLayerStatus(frozen, LayerLive, snapshot.ID)
+	s.recordSnapshotNameChange()
+	return snapshot
+}
+
+// computeContentID is unique, since every cluster and every restore has its own history, in which no file id is reused.
+func (s *State) computeContentID(snapshot base.FileID) base.ContentID {
+	digest := sha256.Sum256(fmt.Append(nil, s.last.History.ID, "/", snapshot))
+	return base.ContentID(binary.BigEndian.Uint64(digest[:]) | 1)
 }
 
 // checkPreparedHead fails with ErrLayersChanged if image has another head, or storage on a further unit, since PrepareSnapshots.

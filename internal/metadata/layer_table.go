@@ -11,10 +11,12 @@ type layerTable struct {
 	unit     base.UnitID
 	byHandle map[base.LayerHandle]base.LayerRow
 	byLayer  map[LayerID]base.LayerRow
+	// isOld is set by a restore if the disk precedes the state.
+	isOld bool
 }
 
 func newLayerTable(unit base.UnitID, rows []base.LayerRow) layerTable {
-	t := layerTable{unit, map[base.LayerHandle]base.LayerRow{}, map[LayerID]base.LayerRow{}}
+	t := layerTable{unit: unit, byHandle: map[base.LayerHandle]base.LayerRow{}, byLayer: map[LayerID]base.LayerRow{}}
 	for _, row := range rows {
 		t.byHandle[row.Handle], t.byLayer[LayerID(row.Generation)] = row, row
 	}

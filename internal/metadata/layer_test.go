@@ -10,12 +10,12 @@ import (
 )
 
 func (f *fixture) prepareSnapshot(image base.FileID, name string) CommitSnapshots {
-	return CommitSnapshots{Snapshots: mustApply(f, PrepareSnapshots{[]SnapshotSpec{{image, name}}})}
+	return CommitSnapshots{Snapshots: mustApply(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: name}}})}
 }
 
 func (f *fixture) createSnapshot(image base.FileID, name string) base.FileID {
 	mustApply(f, f.prepareSnapshot(image, name))
-	snapshot, _ := f.FindSnapshot(SnapshotSpec{image, name})
+	snapshot, _ := f.FindSnapshot(SnapshotSpec{Image: image, Name: name})
 	return snapshot.ID
 }
 
@@ -173,13 +173,13 @@ func TestLayeredImagesRefuseWhatTheyCannotDo(t *testing.T) {
 	requireError(f, RemoveUnit{Unit: unit}, ErrInUse)
 	requireError(f, Remove{Directory: RootID, Name: "image", Force: true}, ErrLayered)
 	requireError(f, Rename{SourceDirectory: RootID, SourceName: "clone", TargetDirectory: RootID, TargetName: "image"}, ErrLayered)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{f.createSharedFile("shared"), "first"}}}, ErrLayered)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{image, "first"}}}, ErrExists)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{image, "a@b"}}}, ErrBadName)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{image, "a"}, {image, "b"}}}, ErrInvalid)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: f.createSharedFile("shared"), Name: "first"}}}, ErrLayered)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "first"}}}, ErrExists)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "a@b"}}}, ErrBadName)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "a"}, {Image: image, Name: "b"}}}, ErrInvalid)
 	requireError(f, Create{Directory: RootID, Name: "image@first", Type: TypeRegular}, ErrExists)
 
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{snapshot, "nested"}}}, ErrPermission)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: snapshot, Name: "nested"}}}, ErrPermission)
 	requireError(f, OpenFile{Client: client.ID, Directory: RootID, Name: "image@first", Access: ShareBoth}, ErrPermission)
 	requireError(f, newWriteLayout(newRequester(client), snapshot, 0, 1), ErrPermission)
 	requireError(f, newMediatedWrite(newRequester(client), snapshot, 0, 1), ErrPermission)
@@ -208,7 +208,7 @@ func TestLayersAvoidThirdPartyUnits(t *testing.T) {
 
 	other := f.createImage("other")
 	requireEqual(f, "unit", f.writeExtent(other, 0).Unit, external)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{other, "first"}}}, ErrLayered)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: other, Name: "first"}}}, ErrLayered)
 }
 
 func TestPoolOfLayersCountsAsAllocated(t *testing.T) {
@@ -218,7 +218,7 @@ func TestPoolOfLayersCountsAsAllocated(t *testing.T) {
 	f.createSnapshot(image, "first")
 	mustApply(f, RecordLayerBytes{Unit: 1, ByteCount: 54 * mebibyte})
 	requireEqual(f, "space", f.GetPoolSpace().Allocated, 58*mebibyte)
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{image, "second"}}}, ErrNoSpace)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "second"}}}, ErrNoSpace)
 	mustApply(f, RecordLayerBytes{Unit: 1, ByteCount: testUnitSize})
 	requireError(f, newMediatedWrite(f.attachImage(f.connectNative("host0"), image, "vm"), image, blocksPerExtent, blocksPerExtent+1), ErrNoSpace)
 }
@@ -231,7 +231,7 @@ func TestLimitsOfSnapshotsAndCloneLevels(t *testing.T) {
 	for index := range MaxSnapshotsPerImage {
 		snapshot = f.createSnapshot(image, fmt.Sprint(index))
 	}
-	requireError(f, PrepareSnapshots{[]SnapshotSpec{{image, "excess"}}}, ErrLimit)
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "excess"}}}, ErrLimit)
 	for level := range MaxCloneDepth {
 		snapshot = f.createSnapshot(f.createClone(snapshot, fmt.Sprint("level", level)), "base")
 	}
@@ -289,4 +289,14 @@ func TestLostUnitIsRemovedOnceItsLayeredImagesAreDeleted(t *testing.T) {
 	mustApply(f, RemoveUnit{Unit: unit})
 	f.runCleanups()
 	requireEqual(f, "layer count", f.layers.Len(), 0)
+}
+
+func TestSweepOfACloneBeginsWithTheExtentsOfItsTemplate(t *testing.T) {
+	f := newFixture(t, 1)
+	template := mustApply(f, CreateImage{Directory: RootID, Name: "template", Size: 1 << 30}).ID
+	extent := f.writeExtent(template, 0)
+	clone := f.mustGetFile(f.createClone(f.createSnapshot(template, "first"), "clone"))
+	ranges := f.ListSweepRanges(clone.Layering.Layer, extent.Unit)
+	requireEqual(f, "first range", ranges[0], base.NewRange(extent.Storage, DefaultExtentSize))
+	requireEqual(f, "last range", ranges[len(ranges)-1], base.DeviceRange{End: base.DeviceOffset(f.ListUnits()[0].Size)})
 }

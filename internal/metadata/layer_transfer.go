@@ -13,7 +13,7 @@ import (
 type LayerTransfer struct {
 	// Joining must get all rows, before a relocation writes to them.
 	Joining []base.UnitID
-	// Leaving must lose all rows, after a relocation has moved the last extent or was abandoned. A unit in both lists joins first.
+	// Leaving must lose all rows, after a relocation has moved the last extent or was abandoned. A unit in both lists only leaves.
 	Leaving []base.UnitID
 	// EndsInheritance follows the flattening of a clone. Leaving then has all units of its parent.
 	EndsInheritance bool

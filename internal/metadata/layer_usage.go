@@ -35,3 +35,11 @@ func (s *State) ListFileUsages(image File, poolBytes map[LayerID]uint64) (usages
 	}
 	return usages
 }
+
+// SumPoolBytes returns the sum of poolBytes over the layers of image.
+func (s *State) SumPoolBytes(image base.FileID, poolBytes map[LayerID]uint64) (sum uint64) {
+	for id := range s.layersByFile.Scan(image) {
+		sum += poolBytes[id]
+	}
+	return sum
+}

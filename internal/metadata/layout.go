@@ -209,7 +209,4 @@ func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
 	if found && len(ranges) > 0 {
 		s.storeModified(&file)
 	}
-	if found && len(layout.Write) > 0 { // At any return, the holder stops watching the file's saved writes.
-		s.recordUnstampedLayout(file, layout)
-	}
 }

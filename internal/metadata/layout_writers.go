@@ -11,23 +11,18 @@ import (
 
 func (s *State) recordsWriters() bool { return s.GetClusterVersion() >= base.ClusterVersion7 }
 
-// ListWitnessLayouts returns the layouts whose holders may have a later receipt of unit than the log, or on a third-party
-// unit a later write than its stamp. It scans all layouts.
+// ListWitnessLayouts returns the layouts whose holders may have a later receipt of unit than the log.
 func (s *State) ListWitnessLayouts(unit base.UnitID) (layouts []Layout) {
-	var keys []base.Key
-	for _, client := range s.ListKeyHolders() {
-		if s.recordsWriters() && !client.Stock {
-			keys = append(keys, client.Key)
+	isWitness := func(key base.Key) bool {
+		if client, isLive := s.FindKeyHolder(key); isLive {
+			return s.recordsWriters() && !client.Stock
 		}
+		fence, _ := s.fences.Get(key)
+		return fence.AwaitsReceipts && slices.Contains(fence.PendingUnits, unit)
 	}
-	for key, fence := range s.fences.All() {
-		if (fence.AwaitsReceipts || s.isThirdParty(unit)) && slices.Contains(fence.PendingUnits, unit) {
-			keys = append(keys, key)
-		}
-	}
-	for _, key := range keys {
-		for _, layout := range s.ListKeyLayouts(key) {
-			if file, _ := s.findFileOrDeleted(layout.File); len(layout.Write) > 0 && slices.Contains(s.ListFileUnits(file), unit) {
+	for file := range s.scanUnitFiles(unit) {
+		for key, layout := range s.layouts.Scan(file.ID) {
+			if len(layout.Write) > 0 && isWitness(key) {
 				layouts = append(layouts, layout)
 			}
 		}
@@ -43,11 +38,17 @@ var _ = []Command[None]{RecordReceipts{}}
 type RecordReceipts struct {
 	Counters []UnitFlushCounter
 	EndedKey base.Key
+	// Stamps are the receipts of third-party units.
+	Stamps []FlushStamp
+	// RestoredWitness, unless it is 0, is a client of whose receipts from before a restore the log lacks no other.
+	RestoredWitness base.ClientID
 }
 
 func (c RecordReceipts) apply(s *State) (None, error) {
 	s.raiseFlushCounters(c.Counters...)
+	s.recordFlushStamps(c.Stamps)
 	s.endReceiptWait(c.EndedKey)
+	s.endWitnessWait(c.RestoredWitness)
 	return None{}, nil
 }
 

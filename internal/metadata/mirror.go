@@ -23,6 +23,11 @@ func (u Unit) IsInSync(replica Replica) bool {
 	return u.Mirror.IsInSync(slices.Index(u.Replicas, replica))
 }
 
+// IsDegraded reports whether the unit has fewer current copies than were declared.
+func (u Unit) IsDegraded() bool {
+	return u.IsMissingReplica || len(u.Replicas) > 1 && !u.Mirror.IsRedundant()
+}
+
 // FindPeer returns the other replica of a pair.
 func (u Unit) FindPeer(replica Replica) (Replica, bool) {
 	index := slices.IndexFunc(u.Replicas, func(other Replica) bool { return other != replica })
@@ -55,7 +60,7 @@ func (u *Unit) addReplica(replica Replica) error {
 	if len(u.Replicas) == MaxReplicasPerUnit || u.ThirdParty && len(u.Replicas) > 0 {
 		return fmt.Errorf("%w: unit %q cannot have more than %d replicas", ErrInvalid, u.Name, len(u.Replicas))
 	}
-	u.Replicas = append(u.Replicas, replica)
+	u.Replicas, u.IsMissingReplica = append(u.Replicas, replica), false
 	return nil
 }
 
@@ -65,6 +70,9 @@ func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit)
 		unit.Replicas = slices.Clone(unit.Replicas)
 		return update(unit)
 	})
+	if err == nil {
+		err = s.updateSlotsOf(unit)
+	}
 	if err != nil {
 		return unit, err
 	}
@@ -103,6 +111,7 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
 		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
+		unit.IsMissingReplica = s.GetClusterVersion() >= base.ClusterVersion7
 		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return nil
 	})

@@ -67,6 +67,8 @@ var commandTypes = [...]commandType{
 	54: describe[PinImage](),
 	55: describe[MoveImage](),
 	56: describe[WatchFile](),
+	57: describe[LimitImage]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	58: describe[RecordIO]().since(base.ClusterVersion7).with(TraitWakesNobody),
 
 	60: describe[BeginFence](),
 	61: describe[ConfirmFence](),
@@ -74,6 +76,7 @@ var commandTypes = [...]commandType{
 	63: describe[PutHost](),
 	64: describe[FenceHost](),
 	65: describe[RemoveHost](),
+	66: describe[ConfirmFences]().since(base.ClusterVersion7),
 
 	70: describe[AddUnit](),
 	71: describe[ActivateUnit](),
@@ -84,22 +87,32 @@ var commandTypes = [...]commandType{
 	76: describe[RecordFlushCounters]().with(TraitWakesNobody),
 	77: describe[MarkZeroed](),
 
+	79: describe[RecordStalls]().since(base.ClusterVersion7).with(TraitWakesNobody),
 	80: describe[AddReplica](),
 	81: describe[RemoveReplica](),
 	82: describe[SetMirrorState](),
+	83: describe[ReplaceReplica]().since(base.ClusterVersion7),
+	84: describe[FreeSlot]().since(base.ClusterVersion7),
+	85: describe[PutMachine]().since(base.ClusterVersion7),
+	86: describe[RemoveMachine]().since(base.ClusterVersion7),
+	87: describe[SetMaintenance]().since(base.ClusterVersion7),
+	88: describe[ChangeDisk]().since(base.ClusterVersion7),
+	89: describe[SetHealing]().since(base.ClusterVersion7),
 
 	90: describe[DrainUnit](),
 	91: describe[BeginRelocation](),
 	92: describe[EndRelocation](),
+	93: describe[StartRebalance]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	94: describe[EndRebalanceStep]().since(base.ClusterVersion7).with(TraitWakesNobody),
 
 	100: describe[OpenAttachment]().since(base.ClusterVersion2).with(TraitWakesNobody),
 	101: describe[TakeImage]().since(base.ClusterVersion2).with(TraitWakesNobody),
 	102: describe[ReleaseAttachment]().since(base.ClusterVersion2).with(TraitWakesNobody),
 	103: describe[RevokeExpiredDestinations]().since(base.ClusterVersion2),
 	104: describe[RevokeAttachments]().since(base.ClusterVersion2).with(TraitPrecedesUnitRemoval | TraitKeepsStorage),
-	105: describe[RecordHandoff]().since(base.ClusterVersion2),
+	105: describe[RecordHandoff]().since(base.ClusterVersion2).with(TraitWakesNobody),
 	106: describe[RefuseDestination]().since(base.ClusterVersion2),
-	107: describe[StartDestination]().since(base.ClusterVersion2),
+	107: describe[StartDestination]().since(base.ClusterVersion2).with(TraitWakesNobody),
 	108: describe[RecordGuestSize]().since(base.ClusterVersion6),
 	109: describe[RecordGuestDisks]().since(base.ClusterVersion7),
 
@@ -168,6 +181,9 @@ var commandTypes = [...]commandType{
 	234: describe[VerifyReplicaSet]().since(base.ClusterVersion3),
 	235: describe[ConfirmRemovalRecord]().since(base.ClusterVersion4),
 	236: describe[ConfirmFrees]().since(base.ClusterVersion5).with(TraitWakesNobody),
+
+	238: describe[AssignStampSlot]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	239: describe[RecordUnstampedWrite]().since(base.ClusterVersion7).with(TraitWakesNobody),
 
 	243: describe[SetRetentionID]().since(base.ClusterVersion3),
 	244: describe[RestoreClaims]().since(base.ClusterVersion5).with(TraitWakesNobody),

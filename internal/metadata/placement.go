@@ -47,7 +47,8 @@ func (s *State) assignHomeUnit(file *File) error {
 	return s.checkUnitReady(unit)
 }
 
-// selectHomeUnit returns the unit with the most free space per file and per GiB of image size, preferring units in service.
+// selectHomeUnit returns the unit with the most free space per file and per GiB of image size, discounted by load, preferring
+// units in service, and among those the ones with all of their copies and with headroom.
 func (s *State) selectHomeUnit() (Unit, error) {
 	candidates := s.listAllocatableUnits()
 	if len(candidates) == 0 {
@@ -62,11 +63,19 @@ func (s *State) getPlacementScore(unit Unit, addedWeight uint64) uint64 {
 	if s.GetClusterVersion() >= base.ClusterVersion2 {
 		weight += uint64(s.tallies.imageWeights.Get(unit.ID))
 	}
-	score := s.GetUnitSpace(unit.ID).Free() / weight
+	score := s.discountByLoad(unit.ID, s.GetUnitSpace(unit.ID).Free()/weight)
 	if unit.Status == UnitInService {
 		score += MaxUnitSize
+		if s.GetClusterVersion() >= base.ClusterVersion7 && !unit.IsDegraded() && s.hasHeadroom(unit.ID) {
+			score += MaxUnitSize
+		}
 	}
 	return score
+}
+
+func (s *State) hasHeadroom(id base.UnitID) bool {
+	space := s.GetUnitSpace(id)
+	return space.Free() > space.Total/headroomDivisor
 }
 
 // setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file. A snapshot allocates nothing, so it is not counted.
@@ -84,6 +93,9 @@ func (s *State) setHomeUnit(file *File, id base.UnitID) {
 		s.units.Set(id, next)
 	}
 	file.HomeUnit = id
+	if load, found := s.fileLoads.Get(file.ID); found {
+		s.storeLoad(*file, load)
+	}
 }
 
 func (s *State) listAllocatableUnits() []Unit {
@@ -111,10 +123,7 @@ func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, poli
 		unit, _ := s.units.Get(candidate)
 		return canHold(unit) && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0
 	}
-	hasHeadroom := func(candidate base.UnitID) bool {
-		space := s.GetUnitSpace(candidate)
-		return space.Free() > space.Total/headroomDivisor && hasFreeSpace(candidate)
-	}
+	hasHeadroom := func(candidate base.UnitID) bool { return s.hasHeadroom(candidate) && hasFreeSpace(candidate) }
 	hasWholeRun := func(candidate base.UnitID) bool {
 		return hasFreeSpace(candidate) && s.HasZeroedRun(candidate, min(uint64(1)<<bits.Len64(length-1), DefaultExtentSize))
 	}

@@ -99,6 +99,7 @@ func (g *commandGenerator) listClusterCommands(file File) []weightedCommand {
 		weighCommand(g, 40, ActivateUnit{Unit: unit.ID}),
 		weighCommand(g, 30, MarkZeroed{Unit: unit.ID, Ranges: g.ListDirtyRanges(unit.ID, 8, unit.Size)}),
 		weighCommand(g, 50, ConfirmFence{Unit: unit.ID, Keys: g.fences.Keys()}),
+		weighCommand(g, 20, ConfirmFences{[]ConfirmFence{{Unit: unit.ID, Keys: g.fences.Keys()}, {Unit: file.HomeUnit, Keys: g.fences.Keys()}}}),
 		weighCommand(g, 4, DrainUnit{Unit: unit.ID, Draining: g.isDrawn(3)}),
 		weighCommand(g, 3, RemoveUnit{Unit: unit.ID}),
 		weighCommand(g, 10, BeginRelocation{File: file.ID, Unit: unit.ID, MaxBytes: mebibyte, Destination: drawElement(g, 0, unit.ID)}),

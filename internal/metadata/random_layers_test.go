@@ -20,8 +20,8 @@ func (g *commandGenerator) listLayerCommands(file File) []weightedCommand {
 		zeros = append(zeros, copied.Range)
 	}
 	return []weightedCommand{
-		weighCommand(g, 30, PrepareSnapshots{Specs: []SnapshotSpec{{file.ID, name}}}),
-		weighCommand(g, 80, CommitSnapshots{Snapshots: []PreparedSnapshot{{SnapshotSpec{head.File, name}, head.Parent, head.ID}}}),
+		weighCommand(g, 30, PrepareSnapshots{Specs: []SnapshotSpec{{Image: file.ID, Name: name}}}),
+		weighCommand(g, 80, CommitSnapshots{Snapshots: []PreparedSnapshot{{SnapshotSpec{Image: head.File, Name: name}, head.Parent, head.ID}}}),
 		weighCommand(g, 10, AbandonLayers{Layers: g.preparedLayers.Keys()}),
 		weighCommand(g, 15, PrepareClones{Snapshot: snapshot.ID, Specs: []CloneSpec{{Name: g.drawName("file", 8)}}}),
 		weighCommand(g, 60, CreateClones{Snapshot: g.GetLayer(head.Parent).Snapshot, Clones: []PreparedClone{{CloneSpec{Name: g.drawName("file", 8)}, head.ID}}}),

@@ -61,6 +61,28 @@ func TestRandomCommandsKeepServersConsistentAndEqual(t *testing.T) {
 	}
 }
 
+// A server applies a command to a clone whenever a query is running, and that query continues on the earlier version.
+func TestRandomCommandsHaveTheSameEffectOnAClone(t *testing.T) {
+	const seedCount, entryCount = 2, 1500
+	for seed := range uint64(seedCount) {
+		original, cloned := &fixture{NewState(), t}, &fixture{NewState(), t}
+		generator, snapshot := newCommandGenerator(original.State, seed), cloned.encodeSnapshot()
+		for range entryCount {
+			entry, earlier := generator.drawEntry(), cloned
+			cloned = &fixture{earlier.Clone(), t}
+			_, expectedError := original.Apply(entry)
+			_, err := cloned.Apply(entry)
+			requireEqual(cloned, "error on the clone", fmt.Sprint(err), fmt.Sprint(expectedError))
+			requireEqual(cloned, "the earlier version is unchanged", bytes.Equal(earlier.encodeSnapshot(), snapshot), true)
+			if err == nil {
+				snapshot = cloned.encodeSnapshot()
+			}
+		}
+		requireEqual(cloned, "snapshots are equal", bytes.Equal(original.encodeSnapshot(), snapshot), true)
+		cloned.requireConsistent()
+	}
+}
+
 // recordedLog is a part of a log, and the snapshot that release 0.2.0 wrote after applying it.
 type recordedLog struct {
 	Entries  [][]byte

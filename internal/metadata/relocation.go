@@ -3,7 +3,6 @@ package metadata
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -49,23 +48,6 @@ func (s *State) getBytesToDrain(unit base.UnitID) uint64 {
 		}
 	}
 	return byteCount
-}
-
-// ListUnitFiles returns the files that have their home, any storage or their layer on unit.
-// It scans all files. A deleted file is listed only while it has a relocation.
-func (s *State) ListUnitFiles(unit base.UnitID) (ids []base.FileID) {
-	for id, file := range s.files.All() {
-		_, hasStorage := s.usage.Get(id, unit)
-		if hasStorage || file.HomeUnit == unit || file.IsLayered() && slices.Contains(s.listStorageUnits(file), unit) {
-			ids = append(ids, id)
-		}
-	}
-	for id := range s.relocations.All() {
-		if _, hasStorage := s.usage.Get(id, unit); hasStorage && !slices.Contains(ids, id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 // Move is one copy that a relocation needs. Both extents map the same file range.

@@ -43,6 +43,7 @@ type RestoredUnit struct {
 	LogEnd uint64
 	// LastChecksum is that of the RestoredLog.
 	LastChecksum uint32
+	Witnesses    RestoredWitnesses
 }
 
 // RestoreReport lists the paths of the files that a restore affects.
@@ -86,6 +87,7 @@ func (s *State) PrepareRestore(input RestoreInput) (RestoreReport, error) {
 		s.protectLogPositions() // No RecordBackup precedes the backup of a single server.
 	}
 	err = s.restoreUnits(input.Units, storage.followedFiles)
+	s.advanceFileIDs(input.Term)
 	s.advanceIdentifiers(input.HighestKey)
 	report := storage.buildReport()
 	report.RemovedHosts = s.repeatHostRemovals(input.HostRemovals)
@@ -98,7 +100,7 @@ func (s *State) endClientState() {
 	for _, id := range s.clients.Keys() {
 		s.deleteClient(id, "metadata restored")
 	}
-	for _, key := range s.fences.Keys() { // A receipt is valid only in the history that issued it.
+	for _, key := range s.fences.Keys() { // Host.AwaitedOwners replaces these waits.
 		s.endReceiptWait(key)
 	}
 	for _, id := range s.files.Keys() {
@@ -113,6 +115,7 @@ func (s *State) endClientState() {
 // beginRestoredTerm follows the changes of the extents.
 func (s *State) beginRestoredTerm(term base.Term) error {
 	_, err := BeginTerm{Term: term, Leader: "restore"}.apply(s)
+	s.last.Rebalance = Rebalance{}          // It may have been cancelled since the backup.
 	for _, file := range s.files.Values() { // Any file may have been appended to since the backup.
 		s.abandonTail(file, RangeSet{allBlocks})
 	}
@@ -157,7 +160,7 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 				unit.RestoredLog = RestoredLog{unit.ZeroingCount, restored.LastChecksum}
 			}
 			unit.InterruptedMoves, unit.HasUnconfirmedAllocations = nil, false
-			s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld)
+			s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld, restored.Witnesses)
 		} else {
 			absentIDs = append(absentIDs, unit.ID)
 		}
@@ -166,11 +169,16 @@ func (s *State) restoreUnits(present map[base.UnitID]RestoredUnit, followedFiles
 }
 
 // resumeUnit stores unit with the replicas that the restore has found.
-func (s *State) resumeUnit(unit Unit, replicas []Replica, mirror base.ReplicaSet, isOld bool) {
+func (s *State) resumeUnit(unit Unit, replicas []Replica, mirror base.ReplicaSet, isOld bool, witnesses RestoredWitnesses) {
+	unit.IsMissingReplica = len(replicas) == 1 && (unit.IsMissingReplica || len(unit.Replicas) > 1 && s.replicaSlots.Len() > 0)
 	if unit.Replicas, unit.Mirror = replicas, mirror; isOld {
 		unit.FlushCounter = 0
 	}
-	unit.Target = TargetState{} // No host can verify a write of the earlier history.
+	s.restoreSlotsOf(unit, isOld)
+	if s.recordsWriters() {
+		unit.Witnesses = unit.Witnesses.inheritWitnesses(witnesses)
+	}
+	unit.restoreTarget()
 	s.setUnitStatus(&unit, UnitOutOfService, "metadata restored")
 	s.units.Set(unit.ID, unit)
 }
@@ -198,12 +206,21 @@ func (s *State) removeAbsentUnits(absentIDs []base.UnitID, followedFiles map[bas
 	return nil
 }
 
-// advanceIdentifiers skips every identifier that was issued after the backup.
+// getFirstIdentifier returns the lowest identifier of the history that starts with term. The reuse logs
+// name the files and relocations of every history, so two restores of one backup must not issue the same.
+func getFirstIdentifier(term base.Term) uint64 {
+	return uint64(term) * (restoreIdentifierGap / RestoreTermGap)
+}
+
+// advanceFileIDs skips every file id that was issued after the backup.
+func (s *State) advanceFileIDs(term base.Term) {
+	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(getFirstIdentifier(term)))
+}
+
+// advanceIdentifiers does the same for the other identifiers.
 func (s *State) advanceIdentifiers(highestKey base.Key) {
 	s.last.Key = max(s.last.Key, highestKey) + restoreIdentifierGap
-	// The reuse logs name the files and relocations of every history, so two restores of one backup must not issue the same.
-	firstOfTerm := uint64(s.last.Term) * (restoreIdentifierGap / RestoreTermGap)
-	s.last.File = max(s.last.File+restoreIdentifierGap, base.FileID(firstOfTerm))
+	firstOfTerm := getFirstIdentifier(s.last.Term)
 	s.last.Relocation = firstRelocationNumber + firstOfTerm
 	s.last.Client = max(s.last.Client+restoreIdentifierGap, base.ClientID(firstOfTerm))
 	s.last.Session += restoreIdentifierGap

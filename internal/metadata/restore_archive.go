@@ -13,7 +13,8 @@ type ArchivedUnit struct {
 	// Zeroing is that of its label.
 	Zeroing base.ZeroingStamp
 	// IsOld reports that the disk need not have the flushes that the state has seen.
-	IsOld bool
+	IsOld     bool
+	Witnesses RestoredWitnesses
 	// ForeignRanges may hold the data of another file than the one that the state maps there.
 	ForeignRanges []base.DeviceRange
 	// LayerRows is its whole layer table. If AreLayersUnknown, that is unreadable, and the state's layers on it stay.
@@ -30,6 +31,7 @@ type ArchiveRestoreInput struct {
 	// Units lacks the units that cannot be read.
 	Units map[base.UnitID]ArchivedUnit
 	// ReleasesAreas is for a state that is older than the archives, whose areas may have had other owners since.
+	// The operator has chosen it over the later changes, so later snapshots and clones are deleted.
 	ReleasesAreas bool
 }
 
@@ -60,7 +62,7 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 			unit.Stamp = UnitStamp{}
 		}
 		unit.Archive.Zeroing, unit.RestoredLog = restored.Zeroing, RestoredLog{}
-		s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld)
+		s.resumeUnit(unit, restored.Replicas, restored.Mirror, restored.IsOld, restored.Witnesses)
 		for _, r := range restored.ForeignRanges {
 			for _, gap := range storage.reused.ListGaps(unit.ID, r) {
 				storage.reused.Add(unit.ID, gap)
@@ -68,6 +70,7 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 		}
 	}
 	storage.unmapStorage(func(id base.UnitID) bool { return !slices.Contains(absentIDs, id) })
+	s.advanceFileIDs(input.Term)
 	layers, err := storage.restoreLayers(input)
 	report := storage.listLosses()
 	storage.dropUnmappedBirths()

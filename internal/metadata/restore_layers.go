@@ -13,7 +13,8 @@ import (
 // layerRestore rebuilds the layers of the files for which a unit's table is older or newer than the state.
 //
 // The tables win, since they say where the saved writes are. A row keeps its content until it is deleted, so a snapshot
-// stays if it has all its rows. Every other row becomes a hidden layer, and an image gets a new head under its newest.
+// stays if it has all its rows. Later rows become snapshots and clones again (restore_recovery.go), unless the operator discards
+// the later changes. Every other row becomes a hidden layer, and an image gets a new head under its newest.
 // The leader adds that head to the units as it does for a rollback, and the usual cleanup then merges the hidden layers.
 type layerRestore struct {
 	*storageReset
@@ -21,6 +22,8 @@ type layerRestore struct {
 	// fileIDs have a mismatch, in ascending order. previousHeads are their heads in the state.
 	fileIDs       []base.FileID
 	previousHeads map[base.FileID]LayerID
+	// lastKnownLayer is the highest id that the state has issued.
+	lastKnownLayer LayerID
 	// lostLayers lack a usable row on some unit. Their values list those of these units that are
 	// not older than the state, on which the home of their extents may have later data.
 	lostLayers map[LayerID][]base.UnitID
@@ -37,13 +40,20 @@ type LayerReport struct {
 	DetachedPaths []string
 	// RevertedPaths were relocated, flattened or deleted later, so the units have dropped the layers with their overwrites.
 	RevertedPaths []string
+	// RecoveredPaths are the new names of the snapshots and clones that only the tables have.
+	RecoveredPaths []string
+	// IncompletePaths are the images with a later snapshot that is not recovered, because it lacks a row on one of its units.
+	IncompletePaths []string
+	// UnmappedImageCount counts the later images with layers of which the state maps no extent.
+	UnmappedImageCount int
 	// HasNewerLayers also covers the files that the state does not have.
 	HasNewerLayers bool
 }
 
 // restoreLayers follows unmapStorage, and precedes the abandonment of the prepared layers.
 func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, error) {
-	l := &layerRestore{storageReset: r, lostLayers: map[LayerID][]base.UnitID{}, previousHeads: map[base.FileID]LayerID{}}
+	l := &layerRestore{storageReset: r, lostLayers: map[LayerID][]base.UnitID{}, previousHeads: map[base.FileID]LayerID{}, lastKnownLayer: r.last.Layer}
+	defer l.renewContentIDs(input)
 	for _, id := range r.units.Keys() {
 		if unit, isPresent := input.Units[id]; isPresent {
 			l.compareTable(id, unit)
@@ -52,7 +62,7 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 		}
 	}
 	// A generation orders the layers of every history, so two restores of one backup must not issue the same.
-	r.last.Layer = max(r.last.Layer+restoreIdentifierGap, LayerID(input.Term)*(restoreIdentifierGap/RestoreTermGap))
+	r.last.Layer = max(r.last.Layer+restoreIdentifierGap, LayerID(getFirstIdentifier(input.Term)))
 	slices.Sort(l.fileIDs)
 	l.fileIDs = slices.Compact(l.fileIDs)
 	slices.Sort(l.report.NewerPaths)
@@ -61,6 +71,13 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 		return l.report, nil
 	}
 	l.adoptRows()
+	var recoverable []LayerID
+	if !input.ReleasesAreas {
+		recoverable = l.listRecoverableLayers()
+	}
+	if err := l.recoverClones(recoverable); err != nil {
+		return l.report, err
+	}
 	l.detachClones()
 	for _, id := range l.fileIDs {
 		if image, isFound := l.files.Get(id); isFound && l.hasLostOverwrites(image) {
@@ -76,6 +93,7 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 		}
 		r.undo.Commit()
 	}
+	l.recoverSnapshots(recoverable)
 	return l.report, nil
 }
 
@@ -85,6 +103,7 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 		rows = l.ListLayerRows(base.LayerLive, l.layersByHandle.Values(id)...)[id]
 	}
 	t := newLayerTable(id, rows)
+	t.isOld = unit.IsOld
 	l.tables = append(l.tables, t)
 	for _, mismatch := range l.CompareLayerTable(id, rows) {
 		l.addFile(mismatch.File)
@@ -198,6 +217,10 @@ func (l *layerRestore) hasLostOverwrites(image File) bool {
 	}
 	newest := l.findNewestLayer(image.ID, l.tables...)
 	return slices.ContainsFunc(l.tables, func(t layerTable) bool {
+		// A later layer has had a row on the unit of each of the state's extents, so the image has left this one.
+		if _, hasExtents := l.usage.Get(image.ID, t.unit); hasExtents && newest.ID > l.lastKnownLayer && !t.isOld && l.findNewestLayer(image.ID, t).ID == 0 {
+			return true
+		}
 		hasLostHead := slices.Contains(l.lostLayers[image.Layering.Layer], t.unit) && l.findNewestLayer(image.ID, t).ID == 0
 		return hasLostHead || slices.ContainsFunc(l.ListLayers(image.ID), func(layer Layer) bool {
 			row := t.byLayer[layer.ID] // Another unit has deleted it, as the source of a relocation does.

@@ -88,7 +88,7 @@ func TestRestoredLayersMatchTablesOfAnyAge(t *testing.T) {
 			}
 			restoredStep := random.IntN(stepCount)
 			f.State = states[restoredStep].Clone()
-			input := ArchiveRestoreInput{Term: RestoreTermGap, Units: map[base.UnitID]ArchivedUnit{}}
+			input := ArchiveRestoreInput{Term: RestoreTermGap, Units: map[base.UnitID]ArchivedUnit{}, ReleasesAreas: seed%7 == 1}
 			for _, unit := range f.ListUnits()[min(1, seed%5)^1:] {
 				step := [...]int{restoredStep, stepCount - 1, random.IntN(stepCount)}[random.IntN(3)]
 				input.Units[unit.ID] = ArchivedUnit{Replicas: unit.Replicas, IsOld: step < restoredStep, LayerRows: states[step].listExpectedRows(unit.ID)}

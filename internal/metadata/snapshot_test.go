@@ -86,7 +86,7 @@ func TestStoredFieldsKeepTheirPositions(t *testing.T) {
 	}
 	for _, row := range []any{
 		Header{}, counters{}, File{}, DirectoryEntry{}, Attachment{}, extentRow{}, Relocation{}, Unit{}, Backup{}, Host{}, Client{},
-		clientOwner{}, slot{}, stateReference{}, Open{}, lockState{}, Layout{}, claim{}, Fence{}, Event{}, Layer{}, birthRow{},
+		clientOwner{}, slot{}, stateReference{}, Open{}, lockState{}, Layout{}, claim{}, Fence{}, Event{}, Layer{}, birthRow{}, fileLoad{},
 	} {
 		lines = describeFields(lines, reflect.TypeOf(row))
 	}

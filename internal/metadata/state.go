@@ -5,8 +5,8 @@
 // which takes a command encoded by Encode; every replica that applies the same
 // entries holds the same state. A command that fails changes nothing.
 //
-// A State is not synchronized. Queries may run concurrently with each other;
-// Apply and Clone need exclusive access. Slices inside returned values are
+// A State is not synchronized. Queries may run concurrently with each other and
+// with one Clone; Apply needs exclusive access. Slices inside returned values are
 // immutable and may be retained.
 package metadata
 
@@ -20,7 +20,7 @@ import (
 )
 
 // Timestamp is a wall-clock time in nanoseconds since the Unix epoch. It is
-// informational: no decision of the state machine depends on it.
+// informational: no decision about safety depends on it.
 type Timestamp int64
 
 // NewTimestamp converts t.
@@ -54,6 +54,12 @@ type counters struct {
 	Free            FreeNumber  `since:"5"`
 	Archive         Archive     `since:"7"`
 	Layer           LayerID     `since:"7"`
+	Healing         Healing     `since:"7"`
+	Stalls          []Stall     `since:"7"`
+	// FirstReportTime is that of the first RecordIO.
+	FirstReportTime Timestamp `since:"7"`
+	Rebalance       Rebalance `since:"7"`
+	AdminRequest    uint64    `since:"7"`
 }
 
 // State is the whole metadata of a cluster.
@@ -115,6 +121,16 @@ type State struct {
 	layerTransfers  table.Map[base.FileID, LayerTransfer]
 	snapshotCopies  table.Grouped[base.FileID, base.FileID, snapshotCopy] // By original snapshot and image.
 
+	machines     table.Map[string, Machine]
+	replicaSlots table.Map[string, ReplicaSlot]
+
+	ioCounters table.Map[base.FileID, base.IOCounters]
+	ioReports  table.Map[string, ioReportID] // By host.
+	fileLoads  table.Map[base.FileID, fileLoad]
+
+	adminRequests    table.Map[string, uint64] // AdminRequest.Digest by key.
+	adminRequestKeys table.Map[uint64, string] // In the order of their recording.
+
 	tallies tallies
 
 	// Valid during Apply only.
@@ -122,6 +138,7 @@ type State struct {
 	requestingClient base.ClientID // 0 outside an NFS session.
 	request          RequestID     // Zero outside an NFS session.
 	requiredChange   requiredChange
+	unitChanges      UnitChanges
 	undo             table.UndoLog
 	now              Timestamp
 	waited           time.Duration
@@ -179,6 +196,13 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.layerBytes),
 		table.OfMap(&s.layerTransfers),
 		table.OfGrouped(&s.snapshotCopies),
+		table.OfMap(&s.machines),
+		table.OfMap(&s.replicaSlots),
+		table.OfMap(&s.ioCounters),
+		table.OfMap(&s.ioReports),
+		table.OfMap(&s.fileLoads),
+		table.OfMap(&s.adminRequests),
+		table.OfMap(&s.adminRequestKeys),
 	})
 }
 

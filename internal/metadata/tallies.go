@@ -17,6 +17,9 @@ type tallies struct {
 	provisionalExtents table.Tally[base.FileID]
 	// imageWeights sums File.getPlacementWeight by home unit.
 	imageWeights table.Tally[base.UnitID]
+	ownUnitCount int
+	unitFiles    table.Tally[string] // By encodeUnitFile.
+	unitLoads    table.Tally[int64]  // By encodeUnitPeriod.
 }
 
 func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
@@ -25,6 +28,9 @@ func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
 
 func (t *tallies) copyFrom(source *tallies) {
 	t.imageWeights.CopyFrom(&source.imageWeights)
+	t.unitFiles.CopyFrom(&source.unitFiles)
+	t.unitLoads.CopyFrom(&source.unitLoads)
+	t.ownUnitCount = source.ownUnitCount
 	for resource := range ResourceCount {
 		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
 	}
@@ -34,7 +40,9 @@ func (t *tallies) copyFrom(source *tallies) {
 }
 
 func (t *tallies) isEqual(other *tallies) bool {
-	isEqual := maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
+	isEqual := t.ownUnitCount == other.ownUnitCount && maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
+	isEqual = isEqual && maps.Equal(maps.Collect(t.unitFiles.All()), maps.Collect(other.unitFiles.All()))
+	isEqual = isEqual && maps.Equal(maps.Collect(t.unitLoads.All()), maps.Collect(other.unitLoads.All()))
 	for resource := range ResourceCount {
 		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
 	}
@@ -44,7 +52,7 @@ func (t *tallies) isEqual(other *tallies) bool {
 	return isEqual
 }
 
-// observeTables keeps the tallies and requiredChange current. The rows of a client are deleted before it is.
+// observeTables keeps the tallies, requiredChange and unitChanges current. The rows of a client are deleted before it is.
 func (s *State) observeTables() {
 	charge := func(host string, resource Resource, amount int64) {
 		if host != "" { // The operator, or a row from before version 2.
@@ -91,12 +99,25 @@ func (s *State) observeTables() {
 	s.attachments.Observe(func(_ base.FileID, _ base.AttachmentID, attachment Attachment, sign int64) {
 		charge(attachment.Host, ResourceAttachments, sign)
 	})
-	s.files.Observe(func(_ base.FileID, file File, sign int64) {
+	s.fileLoads.Observe(s.tallies.observeLoad)
+	s.deletedFiles.Observe(s.tallies.observeHome)
+	s.hiddenFiles.Observe(s.tallies.observeHome)
+	s.usage.Observe(func(id base.FileID, unit base.UnitID, _ uint64, sign int64) { s.tallies.addUnitFile(unit, id, sign) })
+	s.files.Observe(func(id base.FileID, file File, sign int64) {
+		s.tallies.observeHome(id, file, sign)
 		s.tallies.imageWeights.Add(file.HomeUnit, sign*file.getPlacementWeight())
 		s.requiredChange.observeFile(file, sign)
 	})
+	s.units.Observe(func(id base.UnitID, unit Unit, sign int64) {
+		if s.unitChanges.IDs = append(s.unitChanges.IDs, id); !unit.ThirdParty {
+			s.tallies.ownUnitCount += int(sign)
+		}
+	})
 	s.layerTransfers.Observe(func(id base.FileID, _ LayerTransfer, _ int64) { s.requiredChange.addFile(id) })
-	s.layers.Observe(func(_ LayerID, layer Layer, _ int64) { s.requiredChange.addFile(layer.File) })
+	s.layers.Observe(func(_ LayerID, layer Layer, sign int64) {
+		s.tallies.observeLayer(layer, sign)
+		s.requiredChange.addFile(layer.File)
+	})
 	s.snapshotsByName.Observe(func(_ base.FileID, _ string, snapshot base.FileID, _ int64) {
 		s.requiredChange.addFileAndRoot(snapshot)
 	})
@@ -142,9 +163,16 @@ func (s *State) recountTallies() {
 }
 
 func (c *checker) checkTallies() {
+	c.checkUnitFiles()
 	recounted := c.Clone()
 	recounted.recountTallies()
 	if !c.tallies.isEqual(&recounted.tallies) {
 		c.report("the usage of hosts or files differs from their rows")
 	}
 }
+
+// UnitCounts counts all units, and those that are not third-party.
+type UnitCounts struct{ Total, Own int }
+
+// CountUnits takes constant time.
+func (s *State) CountUnits() UnitCounts { return UnitCounts{s.units.Len(), s.tallies.ownUnitCount} }

@@ -1,13 +1,14 @@
 package metadata
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// A third-party target can restart on a copy from after its last stamp. Only the hosts that have written
-// since can show that (safety rule 13), so the unit then waits for them, as a rebooted replica does.
+// A third-party target can restart on a copy from after the leader's last stamp. Each host therefore stamps its own
+// flushes, and the unit then waits for those counters, as a rebooted replica does (safety rule 13).
 
 // TargetState is what the leaders know about the restarts and the writers of a third-party unit.
 type TargetState struct {
@@ -15,46 +16,135 @@ type TargetState struct {
 	Generation uint32
 	// HasRestarted keeps the unit out of service until ResumeTarget.
 	HasRestarted bool
-	// UnstampedLayouts are the write layouts that have ended since the last stamp began, oldest first.
-	UnstampedLayouts []EndedLayout
-	// EndedLayoutCount numbers them.
-	EndedLayoutCount uint64
+	Slots        []StampSlot
+	// TrustCount counts the disks that an operator has trusted. Each ends the earlier receipts.
+	TrustCount uint32
+	// UnstampedCount counts the RecordUnstampedWrite commands. A stamp of the leader covers the first StampedCount.
+	UnstampedCount, StampedCount uint64
 }
 
-// EndedLayout is the latest return or release of a write layout, and the TargetState.EndedLayoutCount after it.
-type EndedLayout struct {
-	Host   string
-	Key    base.Key
-	File   base.FileID
-	Number uint64
+// StampSlot is a block of the closed reuse log in which the holder of Key counts its flushes. The next holder continues the count.
+type StampSlot struct {
+	Block uint32
+	Key   base.Key
+	// Counter is the highest that is known to have been durable, and Host has written it.
+	Counter base.FlushCounter
+	Host    string
 }
 
-// recordUnstampedLayout follows a return or release of layout, which is on file.
-func (s *State) recordUnstampedLayout(file File, layout Layout) {
-	if !s.recordsWriters() {
-		return
+// FlushStamp is a counter that was durable in a StampSlot while the unit had TrustCount.
+type FlushStamp struct {
+	Unit              base.UnitID
+	Block, TrustCount uint32
+	Counter           base.FlushCounter
+	Host              string
+}
+
+// FindSlot returns the slot of key.
+func (t TargetState) FindSlot(key base.Key) (slot StampSlot, found bool) {
+	if index := slices.IndexFunc(t.Slots, func(slot StampSlot) bool { return slot.Key == key }); index >= 0 && key != 0 {
+		return t.Slots[index], true
 	}
-	for _, id := range s.ListFileUnits(file) {
-		if unit, _ := s.units.Get(id); unit.ThirdParty {
-			target := &unit.Target
-			target.EndedLayoutCount++
-			others := slices.DeleteFunc(slices.Clone(target.UnstampedLayouts), func(ended EndedLayout) bool { return ended.Key == layout.Key && ended.File == file.ID })
-			target.UnstampedLayouts = append(others, EndedLayout{layout.Host, layout.Key, file.ID, target.EndedLayoutCount})
-			s.units.Set(id, unit)
+	return slot, false
+}
+
+// GetSlot returns the slot in block, which is empty if it has never been used.
+func (t TargetState) GetSlot(block uint32) StampSlot {
+	if index, found := t.searchSlot(block); found {
+		return t.Slots[index]
+	}
+	return StampSlot{Block: block}
+}
+
+func (t TargetState) searchSlot(block uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(t.Slots, block, func(slot StampSlot, block uint32) int { return int(slot.Block) - int(block) })
+}
+
+// setSlot keeps Slots ordered by block.
+func (t *TargetState) setSlot(slot StampSlot) {
+	index, found := t.searchSlot(slot.Block)
+	end := index
+	if found {
+		end++
+	}
+	t.Slots = slices.Concat(t.Slots[:index], []StampSlot{slot}, t.Slots[end:])
+}
+
+// RaiseCounter applies stamp to t, and reports whether that has changed it.
+func (t *TargetState) RaiseCounter(stamp FlushStamp) (isRaised bool) {
+	slot := t.GetSlot(stamp.Block)
+	if isRaised = stamp.TrustCount == t.TrustCount && stamp.Counter > slot.Counter; isRaised {
+		slot.Counter, slot.Host = stamp.Counter, stamp.Host
+		t.setSlot(slot)
+	}
+	return isRaised
+}
+
+// HasUnstampedWrite reports whether no stamp and no host could show the loss of a saved write.
+func (t TargetState) HasUnstampedWrite() bool { return t.StampedCount < t.UnstampedCount }
+
+// recordStamp follows a stamp that began at unstampedCount, and in a session with generation.
+func (t *TargetState) recordStamp(generation uint32, unstampedCount uint64) {
+	if !t.HasRestarted && generation != 0 {
+		t.Generation, t.StampedCount = generation, max(t.StampedCount, unstampedCount)
+	}
+}
+
+// restoreTarget follows a restore. Its own registrations hide a restart, so it assumes one if the hosts can verify the disk.
+func (u *Unit) restoreTarget() {
+	if u.Target.HasRestarted, u.Target.Generation = true, 0; !u.ThirdParty || !u.Witnesses.AreAwaited {
+		u.Target = TargetState{}
+	}
+}
+
+func (s *State) recordFlushStamps(stamps []FlushStamp) {
+	for _, stamp := range stamps {
+		if unit, found := s.units.Get(stamp.Unit); found && unit.Target.RaiseCounter(stamp) {
+			s.units.Set(unit.ID, unit)
 		}
 	}
 }
 
-// recordStamp follows a stamp that began after endedLayoutCount layouts had ended, and in a session with generation.
-func (t *TargetState) recordStamp(generation uint32, endedLayoutCount uint64) {
-	if t.HasRestarted || generation == 0 {
-		return
-	}
-	t.Generation = generation
-	t.UnstampedLayouts = slices.DeleteFunc(slices.Clone(t.UnstampedLayouts), func(ended EndedLayout) bool { return ended.Number <= endedLayoutCount })
-	if len(t.UnstampedLayouts) == 0 {
-		t.UnstampedLayouts = nil
-	}
+// AssignStampSlot gives Key, which is live, one of the first BlockCount blocks of the reuse log of Unit, apart from ReservedBlocks. It is idempotent.
+type AssignStampSlot struct {
+	Unit           base.UnitID
+	Key            base.Key
+	BlockCount     uint32
+	ReservedBlocks []uint32
+}
+
+func (c AssignStampSlot) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		if _, isLive := s.FindKeyHolder(c.Key); !isLive {
+			return ErrFenced
+		}
+		// Only a takeover preempts the keys whose fences were deferred.
+		if _, isAssigned := unit.Target.FindSlot(c.Key); isAssigned || !s.IsUnitReady(*unit) {
+			return s.checkUnitReady(*unit)
+		}
+		for block := range c.BlockCount {
+			slot := unit.Target.GetSlot(block)
+			_, isLive := s.FindKeyHolder(slot.Key)
+			if fence, _ := s.FindFence(slot.Key); !isLive && !slices.Contains(fence.PendingUnits, c.Unit) && !slices.Contains(c.ReservedBlocks, block) {
+				slot.Key = c.Key
+				unit.Target.setSlot(slot)
+				return nil
+			}
+		}
+		return fmt.Errorf("%w: unit %q has stamps for only %d clients", ErrNoSpace, unit.Name, len(unit.Target.Slots))
+	})
+}
+
+// RecordUnstampedWrite records a saved write that no stamp covers. Until the leader's next one, a restart of the target needs an operator.
+type RecordUnstampedWrite struct {
+	Unit base.UnitID
+}
+
+func (c RecordUnstampedWrite) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		unit.Target.UnstampedCount++
+		return nil
+	})
 }
 
 // RecordTargetRestart takes a third-party unit out of service until ResumeTarget.
@@ -70,16 +160,23 @@ func (c RecordTargetRestart) apply(s *State) (Unit, error) {
 	})
 }
 
-// ResumeTarget records that the writers of Unit have found their writes on its disk, or that an operator trusts that.
+// ResumeTarget records that the disk of Unit has the stamps of all its writers, or that an operator trusts it.
 type ResumeTarget struct {
 	Unit base.UnitID
 	// Generation is the present one, and is not 0.
 	Generation uint32
+	IsTrusted  bool
 }
 
 func (c ResumeTarget) apply(s *State) (Unit, error) {
 	return s.updateUnit(c.Unit, func(unit *Unit) error {
-		unit.Target = TargetState{Generation: c.Generation, EndedLayoutCount: unit.Target.EndedLayoutCount}
+		target := &unit.Target
+		if target.Generation, target.HasRestarted = c.Generation, false; c.IsTrusted {
+			target.TrustCount, target.StampedCount, target.Slots = target.TrustCount+1, target.UnstampedCount, slices.Clone(target.Slots)
+			for index := range target.Slots {
+				target.Slots[index].Counter = 0
+			}
+		}
 		return nil
 	})
 }

@@ -86,6 +86,9 @@ type Unit struct {
 	Target           TargetState    `since:"7"`
 	// FlattensClones permits the running drain to flatten the clones that depend on the unit.
 	FlattensClones bool `since:"7"`
+	// IsMissingReplica is set from the removal of a replica until its successor, or until AcknowledgeDisk accepts one copy.
+	IsMissingReplica bool              `since:"7"`
+	Witnesses        RestoredWitnesses `since:"7"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }
@@ -202,7 +205,7 @@ func (c AddUnit) apply(s *State) (Unit, error) {
 	s.units.Set(unit.ID, unit)
 	s.addDirtySpace(unit.ID, base.NewRange(base.DeviceOffset(0), unit.Size))
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "added"})
-	return unit, nil
+	return unit, s.updateSlotsOf(unit)
 }
 
 // ActivateUnit puts a unit in service for the current term. The leader has
@@ -219,7 +222,7 @@ func (c ActivateUnit) apply(s *State) (None, error) {
 		if unit.Status == UnitQuarantined {
 			return s.checkUnitReady(*unit)
 		}
-		unit.Term = s.last.Term
+		unit.Term, unit.Witnesses.AreAwaited = s.last.Term, false
 		s.setUnitStatus(unit, UnitInService, "")
 		return nil
 	})
@@ -324,6 +327,9 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 	s.pendingFrees.DeleteGroup(c.Unit)
 	s.units.Delete(c.Unit)
 	s.recordUnitRemoval(unit)
+	if err := s.updateSlotsOf(Unit{ID: unit.ID}); err != nil {
+		return None{}, err
+	}
 	s.logEvent(Event{Kind: EventUnit, Subject: unit.Name, Cause: "removed"})
 	return ConfirmFence{Unit: c.Unit, Keys: s.fences.Keys()}.apply(s)
 }

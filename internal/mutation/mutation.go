@@ -14,6 +14,10 @@ const (
 	AbortOnPreempt Protection = "abort-on-preempt"
 	// RetirePreemptedKey keeps a preempted key from being registered and used again.
 	RetirePreemptedKey Protection = "retire-preempted-key"
+	// RetireUnregisteredKey makes a preempt retire a key on the units at which its host has not logged in yet.
+	RetireUnregisteredKey Protection = "retire-unregistered-key"
+	// ConfirmRegistration makes a host ask the leader whether its key is live once it has logged in.
+	ConfirmRegistration Protection = "confirm-registration"
 	// FenceBeforeReissue withholds a fenced host's ranges until every unit confirms.
 	FenceBeforeReissue Protection = "fence-before-reissue"
 	// HoldMediatedRange makes grants wait for the server's own I/O.
@@ -42,4 +46,6 @@ const (
 	SnapshotGroupTogether Protection = "snapshot-group-together"
 	// ZeroOnRollback hides the extents that are newer than the snapshot.
 	ZeroOnRollback Protection = "zero-on-rollback"
+	// EraseAfterRebuild keeps a replaced replica until its unit has two current copies again.
+	EraseAfterRebuild Protection = "erase-after-rebuild"
 )

@@ -30,6 +30,7 @@ type handshake struct {
 	hasAllocationContext bool
 	bitmapNames          []string // In the order of their context ids.
 	bitmaps              []Bitmap
+	exportName           string
 	device               Device     // Set when the phase ends.
 	export               Properties // What the client was told.
 }
@@ -153,7 +154,7 @@ func (h *handshake) openDevice(ctx context.Context, name string) (Properties, er
 	if err != nil {
 		return Properties{}, err
 	}
-	h.device, h.export = device, device.GetProperties()
+	h.exportName, h.device, h.export = name, device, device.GetProperties()
 	return h.export, nil
 }
 

@@ -11,6 +11,7 @@ import (
 // replyQueue owns the requests of one connection: it bounds and recycles them,
 // and writes their replies in batches.
 type replyQueue struct {
+	ctx          context.Context // Ends with the server.
 	isStructured bool
 	sender       rawsocket.Sender
 	send         func() // Bound once, so that deferring it does not allocate.
@@ -26,12 +27,16 @@ type replyQueue struct {
 	buffers       [][]byte
 	isCorked      bool // The reader is submitting, and will send afterwards.
 	isSending     bool
+	pending       request // The head of the circular list of the requests of pendingCount. pending.newer is the oldest.
+	// unsent is what the socket's close at the end of ctx has kept from the client. hasLostReply means that another write has failed.
+	unsent       []byte
+	hasLostReply bool
 }
 
-func newReplyQueue(socket *rawsocket.Conn, isStructured bool, budget *MemoryBudget) *replyQueue {
-	q := &replyQueue{isStructured: isStructured, memory: memoryAccount{budget: budget}}
-	q.released.L = &q.mutex
-	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleError: func(error) { _ = socket.Close() }}
+func newReplyQueue(ctx context.Context, socket *rawsocket.Conn, isStructured bool, budget *MemoryBudget) *replyQueue {
+	q := &replyQueue{ctx: ctx, isStructured: isStructured, memory: memoryAccount{budget: budget}}
+	q.released.L, q.pending.older, q.pending.newer = &q.mutex, &q.pending, &q.pending
+	q.sender = rawsocket.Sender{Conn: socket, BuildBatch: q.buildBatch, HandleUnsent: q.recordUnsent, HandleError: func(error) { _ = socket.Close() }}
 	q.send = func() { q.sender.Send(q.buildBatch()) }
 	return q
 }
@@ -93,8 +98,18 @@ func (q *replyQueue) newRequestLocked(dataLength int, memory charge) (r *request
 	} else {
 		r = &request{replies: q}
 	}
-	r.charge = memory
+	r.charge, r.older, r.newer = memory, q.pending.older, &q.pending
+	r.older.newer, r.newer.older = r, r
 	return r, !q.hasCapacity()
+}
+
+func (q *replyQueue) releaseLocked(r *request) {
+	q.pendingCount--
+	q.pendingLength -= len(r.data[0])
+	r.older.newer, r.newer.older = r.newer, r.older
+	r.older, r.newer = nil, nil
+	r.releaseData()
+	q.memory.release(r.charge)
 }
 
 // dropPayload frees the buffer of a truncated write, which the socket's buffer does not bound.
@@ -109,7 +124,7 @@ func (q *replyQueue) hasCapacity() bool {
 	return q.pendingCount < maxPendingCount && q.pendingLength < maxPendingLength
 }
 
-func (q *replyQueue) isEmpty() bool { return q.pendingCount == 0 }
+func (q *replyQueue) isEmpty() bool { return q.pendingCount == 0 && !q.isSending }
 
 // waitUntil blocks until condition, which runs under the mutex, holds or ctx ends. It reports whether it holds.
 // wakeWaiter must follow the end of ctx.
@@ -171,10 +186,7 @@ func (q *replyQueue) buildBatch() [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, r := range q.sending {
-		q.pendingCount--
-		q.pendingLength -= len(r.data[0])
-		r.releaseData()
-		q.memory.release(r.charge)
+		q.releaseLocked(r)
 	}
 	q.free = append(q.free, q.sending[:min(len(q.sending), maxFreeCount-len(q.free))]...)
 	clear(q.sending)

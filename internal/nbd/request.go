@@ -24,6 +24,10 @@ type request struct {
 	buffer  *[]byte // Pooled storage of data.
 	header  []byte  // The encoded reply, except the data of a read.
 	errno   Errno
+
+	// older and newer link the requests whose reply is not yet written. received is the client's header, for a handover.
+	older, newer *request
+	received     [requestHeaderSize]byte
 }
 
 // translate returns the block request of a valid command.
@@ -68,6 +72,9 @@ func (r *request) Complete(errno syscall.Errno) { r.reply(ConvertErrno(errno)) }
 
 // reply does not block, and any goroutine may call it.
 func (r *request) reply(errno Errno) {
+	if errno != Success && r.replies.ctx.Err() != nil {
+		return // The server's shutdown may be the cause, so the next server gets the request.
+	}
 	r.errno = errno
 	r.encodeReply()
 	r.replies.add(r)

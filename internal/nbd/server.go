@@ -42,6 +42,12 @@ type Exports interface {
 	OpenDevice(ctx context.Context, name string) (Device, error)
 }
 
+// TransmissionObserver is Exports that needs the end of the handshake.
+type TransmissionObserver interface {
+	// HandleTransmission precedes the first request. size is what the client has been told.
+	HandleTransmission(size int64)
+}
+
 // Properties are what a client is told about an export.
 type Properties = block.Properties
 
@@ -72,20 +78,24 @@ var errDisconnect = errors.New("client disconnected")
 
 // Serve speaks NBD on conn until the client leaves or ctx ends, and closes conn.
 // It returns nil only after NBD_CMD_DISC or NBD_OPT_ABORT. Unless ctx has ended,
-// every request has completed by then.
+// every request has completed by then. Otherwise exports gets the connection, if it is a Keeper.
 func Serve(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryBudget) error {
 	socket := rawsocket.New(conn)
 	closeSocket := func() { _ = socket.Close() }
 	defer closeSocket()
-	defer context.AfterFunc(ctx, closeSocket)()
+	stopClosing := context.AfterFunc(ctx, closeSocket)
 
 	h := handshake{socket: socket, reader: bufio.NewReaderSize(socket, receiveBufferSize), exports: exports}
 	defer h.closeBitmaps()
 	err := h.negotiate(ctx)
+	stopClosing()
 	if err == nil {
-		socket.MoveToLoop()
-		err = newTransmission(&h, budget).serveRequests(ctx)
+		err = newTransmission(ctx, &h, budget).serveRequests(ctx)
 	}
+	return ignoreDisconnect(err)
+}
+
+func ignoreDisconnect(err error) error {
 	if errors.Is(err, errDisconnect) {
 		return nil
 	}

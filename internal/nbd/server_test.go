@@ -27,6 +27,7 @@ type memoryDevice struct {
 	fuaCount   int
 	isReadOnly bool
 	held       chan *block.Request // If set, requests go here instead of completing.
+	onListing  func()              // If set, ListRegions calls it.
 }
 
 func newMemoryDevice() *memoryDevice { return &memoryDevice{data: make([]byte, memoryDeviceSize)} }
@@ -50,6 +51,9 @@ func (d *memoryDevice) OpenDevice(ctx context.Context, name string) (Device, err
 }
 
 func (d *memoryDevice) ListRegions(_ context.Context, _, length int64) ([]Region, Errno) {
+	if d.onListing != nil {
+		d.onListing()
+	}
 	return []Region{{Length: 4096}, {Length: length - 4096, IsHole: true}}, Success
 }
 

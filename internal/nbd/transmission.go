@@ -1,9 +1,13 @@
 package nbd
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/fencefs/fencefs/internal/block"
 )
@@ -18,21 +22,35 @@ type transmission struct {
 	isFull bool
 	// deferredHeaders are those of the reads and block status requests that did not fit during a drain.
 	deferredHeaders [][requestHeaderSize]byte
+
+	// For a handover: the State.Input that reader has yet to read, the consumed part of an interrupted request, and the socket or -1.
+	replayed   *bytes.Reader
+	incomplete []byte
+	duplicate  int
 }
 
-func newTransmission(h *handshake, budget *MemoryBudget) *transmission {
-	return &transmission{handshake: h, replies: newReplyQueue(h.socket, h.hasStructuredReplies, budget)}
+func newTransmission(ctx context.Context, h *handshake, budget *MemoryBudget) *transmission {
+	h.socket.MoveToLoop()
+	return &transmission{handshake: h, replies: newReplyQueue(ctx, h.socket, h.hasStructuredReplies, budget), replayed: new(bytes.Reader), duplicate: -1}
 }
 
 func (t *transmission) serveRequests(ctx context.Context) error {
-	defer context.AfterFunc(ctx, t.replies.wakeWaiter)()
+	if observer, ok := t.exports.(TransmissionObserver); ok {
+		observer.HandleTransmission(t.export.Size)
+	}
+	interrupt := sync.OnceFunc(t.interrupt)
+	stopInterruption := context.AfterFunc(ctx, interrupt)
 	err := t.readRequests(ctx)
 	for _, t.header = range t.deferredHeaders {
 		_ = t.serveRequest(ctx, ctx) // It is valid, and has no payload.
 	}
 	t.submitBatch()
 	t.replies.waitUntil(ctx, (*replyQueue).isEmpty)
-	return err
+	if stopInterruption() && ctx.Err() == nil {
+		return err
+	}
+	interrupt()
+	return cmp.Or(t.handOver(err), err)
 }
 
 func (t *transmission) readRequests(ctx context.Context) error {
@@ -46,7 +64,7 @@ func (t *transmission) readRequests(ctx context.Context) error {
 	defer t.submitBatch()
 	receiveOnLoop := t.socket.NewLoopReceiver(t.reader, func() bool { return t.serveBufferedRequests(ctx) })
 	for {
-		if t.reader.Buffered() == 0 {
+		if t.reader.Buffered() == 0 && t.replayed.Len() == 0 { // The loop takes a short read for a drained socket.
 			t.submitBatch()
 			receiveOnLoop()
 		}
@@ -95,12 +113,15 @@ func (t *transmission) submitBatch() {
 	}
 }
 
-// readFull fills buffer. It submits the batch first if it may have to wait for the client.
-func (t *transmission) readFull(buffer []byte) error {
+// readFull fills buffer. It submits the batch first if it may have to wait for the client. consumed is the earlier part of its request.
+func (t *transmission) readFull(consumed, buffer []byte) error {
 	if t.reader.Buffered() < len(buffer) {
 		t.submitBatch()
 	}
-	_, err := io.ReadFull(t.reader, buffer)
+	byteCount, err := io.ReadFull(t.reader, buffer)
+	if err != nil && t.replies.ctx.Err() != nil {
+		t.incomplete = slices.Concat(consumed, buffer[:byteCount])
+	}
 	return err
 }
 
@@ -121,7 +142,7 @@ func (t *transmission) newRequest(waitContext context.Context, dataLength int) (
 }
 
 func (t *transmission) readRequest(ctx, waitContext context.Context) error {
-	if err := t.readFull(t.header[:]); err != nil {
+	if err := t.readFull(nil, t.header[:]); err != nil {
 		return err
 	}
 	return t.serveRequest(ctx, waitContext)
@@ -149,6 +170,7 @@ func (t *transmission) serveRequest(ctx, waitContext context.Context) error {
 	switch {
 	case r != nil:
 	case ctx.Err() != nil:
+		t.incomplete = t.header[:]
 		return context.Cause(ctx)
 	case command == CommandRead, command == commandBlockStatus:
 		t.deferredHeaders = append(t.deferredHeaders, t.header)
@@ -157,13 +179,15 @@ func (t *transmission) serveRequest(ctx, waitContext context.Context) error {
 		r, t.isFull = t.replies.newUnchargedRequest(dataLength)
 	}
 	r.command, r.Offset, r.Length = command, offset, length
-	r.flags, r.cookie = flags, bigEndian.Uint64(t.header[8:])
+	r.flags, r.cookie, r.received = flags, bigEndian.Uint64(t.header[8:]), t.header
 	if dataLength > 0 {
 		r.allocateData()
 	}
 	if command == CommandWrite {
-		err := t.readFull(r.data[0])
-		if err != nil {
+		if err := t.readFull(t.header[:], r.data[0]); t.incomplete != nil {
+			t.replies.abandon(r)
+			return err
+		} else if err != nil {
 			t.replies.dropPayload(r)
 			r.reply(EINVAL)
 			return err
@@ -174,6 +198,7 @@ func (t *transmission) serveRequest(ctx, waitContext context.Context) error {
 	case errno != Success || length == 0 && command != CommandFlush:
 		r.reply(errno)
 	case command == commandBlockStatus:
+		t.submitBatch() // The device may order the query after the requests that precede it.
 		go t.serveBlockStatus(ctx, r)
 	default:
 		t.batch = append(t.batch, r.translate())

@@ -12,6 +12,8 @@ type Sender struct {
 	BuildBatch func() [][]byte
 	// HandleError receives write errors. BuildBatch is still called afterwards.
 	HandleError func(error)
+	// HandleUnsent, unless nil, precedes HandleError. It gets the part of the batch that was not written.
+	HandleUnsent func(unsent [][]byte, err error)
 }
 
 // Send writes buffers and every later result of BuildBatch. The caller must
@@ -20,7 +22,7 @@ func (s *Sender) Send(buffers [][]byte) {
 	for batchCount := 1; len(buffers) > 0; batchCount++ {
 		unsent, err := s.Conn.TryWriteBuffers(buffers)
 		if err != nil {
-			s.HandleError(err)
+			s.reportFailure(unsent, err)
 		} else if len(unsent) > 0 || batchCount == maxInlineBatchCount {
 			go s.SendBlocking(unsent)
 			return
@@ -36,7 +38,14 @@ func (s *Sender) SendBlocking(buffers [][]byte) {
 	}
 	for ; len(buffers) > 0; buffers = s.BuildBatch() {
 		if err := s.Conn.WriteBuffers(buffers); err != nil {
-			s.HandleError(err)
+			s.reportFailure(s.Conn.unsent, err)
 		}
 	}
+}
+
+func (s *Sender) reportFailure(unsent [][]byte, err error) {
+	if s.HandleUnsent != nil {
+		s.HandleUnsent(unsent, err)
+	}
+	s.HandleError(err)
 }

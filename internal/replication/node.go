@@ -66,6 +66,8 @@ type Config struct {
 	// DropUnsynced keeps unsynced log writes in the process, so that killing it
 	// loses them as a power loss would. It is for fault tests and gains nothing else.
 	DropUnsynced bool
+	// BeforeSync, unless it is nil, precedes each sync of the log. It is for fault tests.
+	BeforeSync func()
 	// LogFS, unless it is nil, holds the log instead of DataDirectory, and DropUnsynced has no effect.
 	LogFS vfs.FS
 	// Random decides the election timeouts. The default has a random seed.
@@ -79,11 +81,12 @@ type Config struct {
 // batches proposals and reads. A second goroutine stores Writes, all pending
 // ones under one sync, so a slow disk delays neither heartbeats nor reads.
 type Node struct {
-	core      *Core
-	log       *logStore
-	snapshots snapshotStore
-	transport *transport
-	metrics   *metrics
+	core       *Core
+	log        *logStore
+	snapshots  snapshotStore
+	transport  *transport
+	metrics    *metrics
+	beforeSync func()
 
 	events  chan func() error
 	writes  chan []*Write
@@ -111,7 +114,7 @@ func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{
 		events: make(chan func() error, eventQueueLength), writes: make(chan []*Write, writeQueueLength),
-		stopped: make(chan struct{}), lastLeaderTime: time.Now(),
+		stopped: make(chan struct{}), lastLeaderTime: time.Now(), beforeSync: config.BeforeSync,
 	}
 	var err error
 	if n.snapshots, err = openSnapshotStore(filepath.Join(config.DataDirectory, "snapshots")); err != nil {
@@ -252,6 +255,9 @@ func (n *Node) storeWrites(writes []*Write) error {
 	mustSync := slices.ContainsFunc(writes, func(write *Write) bool { return write.MustSync })
 	if mustSync {
 		defer prometheus.NewTimer(n.metrics.syncSeconds).ObserveDuration()
+		if n.beforeSync != nil {
+			n.beforeSync()
+		}
 	}
 	return n.log.storeWrites(writes, mustSync)
 }

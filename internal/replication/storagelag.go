@@ -13,6 +13,8 @@ import (
 const (
 	// maxLeaderLagTicks is the lag at which a leader hands over: it applies only what its own disk has stored.
 	maxLeaderLagTicks = int(2 * time.Second / TickInterval)
+	// slowLagTicks is the lag from which the leader's lags add up, so that a slow disk reaches maxLeaderLagTicks too.
+	slowLagTicks = int(100 * time.Millisecond / TickInterval)
 	// maxFollowerLagTicks is the lag at which a member is no longer caught up.
 	maxFollowerLagTicks = int(5 * time.Second / TickInterval)
 )
@@ -21,6 +23,24 @@ const (
 type storageLag struct {
 	index     uint64
 	tickCount int
+	// matchIndex is the member's at the end of its last lag.
+	matchIndex uint64
+	// slowTickCount adds up its earlier lags of at least slowLagTicks. Each faster write subtracts one.
+	slowTickCount int
+}
+
+// advance returns the lag one tick later, when the member has stored matchIndex and others storedIndex.
+func (l storageLag) advance(matchIndex, storedIndex uint64) storageLag {
+	if matchIndex < l.index {
+		l.tickCount++
+		return l
+	}
+	if l.tickCount >= slowLagTicks {
+		l.slowTickCount = min(l.slowTickCount+l.tickCount, maxLeaderLagTicks)
+	} else if matchIndex > l.matchIndex {
+		l.slowTickCount = max(l.slowTickCount-1, 0)
+	}
+	return storageLag{index: storedIndex, matchIndex: matchIndex, slowTickCount: l.slowTickCount}
 }
 
 // tickStorageLags compares each member with the entries that the leader or a quorum has stored.
@@ -31,20 +51,16 @@ func (c *Core) tickStorageLags() {
 	lags := map[MemberID]storageLag{}
 	var successor, successorIndex uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		lag := c.storageLags[MemberID(id)]
-		lag.tickCount++
-		if progress.Match >= lag.index {
-			lag = storageLag{index: storedIndex}
-		}
-		lags[MemberID(id)] = lag
+		lags[MemberID(id)] = c.storageLags[MemberID(id)].advance(progress.Match, storedIndex)
 		if !progress.IsLearner && progress.RecentActive && progress.Match > max(successorIndex, leaderIndex) {
 			successor, successorIndex = id, progress.Match
 		}
 	})
 	c.storageLags = lags
-	if lags[c.id].tickCount >= maxLeaderLagTicks && successor != raft.None && c.raft.BasicStatus().LeadTransferee == raft.None {
-		c.config.Logger.Warn("handing over the leadership, because a write to the log has not completed",
-			"duration", time.Duration(lags[c.id].tickCount)*TickInterval, "server", c.findPeerName(MemberID(successor)))
+	tickCount := lags[c.id].tickCount + lags[c.id].slowTickCount
+	if tickCount >= maxLeaderLagTicks && successor != raft.None && c.raft.BasicStatus().LeadTransferee == raft.None {
+		c.config.Logger.Warn("handing over the leadership, because the other servers store the log sooner",
+			"duration", time.Duration(tickCount)*TickInterval, "server", c.findPeerName(MemberID(successor)))
 		c.raft.TransferLeader(successor)
 	}
 }

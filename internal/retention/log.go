@@ -20,6 +20,7 @@ import (
 	"os"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/cpucache"
 )
 
 // MaxRecordSize is the largest Data of a Record, in bytes.
@@ -84,6 +85,20 @@ func (l *Log) End() Sequence { return l.end }
 
 // IsEmpty reports whether the log has no record.
 func (l *Log) IsEmpty() bool { return l.start == l.end }
+
+// Prefetch loads what the next Append changes, which lies in five pages.
+func (l *Log) Prefetch() {
+	if l.header == nil {
+		return
+	}
+	index := l.end % descriptorCount
+	cpucache.PrefetchSlice(l.data[l.position:l.limit][:min(1, l.limit-l.position)])
+	cpucache.PrefetchObject(&l.descriptors[index])
+	cpucache.PrefetchObject(&l.extensions.writers[index])
+	cpucache.PrefetchObject(&l.extensions.checksums[index])
+	cpucache.PrefetchObject(&l.header.end)
+	cpucache.PrefetchSlice(l.recordCounts[:min(1, len(l.recordCounts))])
+}
 
 // Append copies record to the end of the log.
 func (l *Log) Append(record Record) error {

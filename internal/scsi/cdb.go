@@ -75,17 +75,24 @@ func (c *CDB) AddressAndLength() (address, length uint64) {
 	return uint64(order.Uint32(c[2:])), uint64(order.Uint16(c[7:]))
 }
 
-// GroupNumber returns the GROUP NUMBER field of a WRITE (16), with which an
-// initiator classifies its commands, and 0 for any other command.
+// GroupNumber returns the GROUP NUMBER field of a WRITE (16) or a SYNCHRONIZE CACHE (10),
+// with which an initiator classifies its commands, and 0 for any other command.
 func (c *CDB) GroupNumber() byte {
-	if c.Opcode() != OpWrite16 {
+	if c.Opcode() != OpWrite16 && c.Opcode() != OpSynchronizeCache10 {
 		return 0
 	}
-	return c[14] & 0x1f
+	return c[c.getGroupNumberIndex()] & 0x1f
 }
 
-// SetGroupNumber sets the GROUP NUMBER field of a WRITE (16).
-func (c *CDB) SetGroupNumber(number byte) { c[14] = number }
+// SetGroupNumber sets the GROUP NUMBER field of a WRITE (16) or a SYNCHRONIZE CACHE (10).
+func (c *CDB) SetGroupNumber(number byte) { c[c.getGroupNumberIndex()] = number }
+
+func (c *CDB) getGroupNumberIndex() int {
+	if c.Opcode() == OpSynchronizeCache10 {
+		return 6
+	}
+	return 14
+}
 
 func newBlockCDB(opcode Opcode, flags byte, address base.LBA, sectorCount uint32) CDB {
 	cdb := CDB{byte(opcode), flags}

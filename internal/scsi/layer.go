@@ -26,6 +26,7 @@ const (
 	ActionSetLayers
 	ActionRemoveLayer
 	ActionCopyHome
+	ActionCopyChanges
 )
 
 const (
@@ -49,7 +50,7 @@ var (
 // LayerCommand is the decoded form of an OpLayerIn or OpLayerOut.
 type LayerCommand struct {
 	Action LayerAction
-	// Handle is the layer of REMOVE LAYER, COPY HOME and COMPARE LAYERS, and the lowest handle of GET LAYERS.
+	// Handle is the layer of REMOVE LAYER, COPY HOME, COPY CHANGES and COMPARE LAYERS, and the lowest handle of GET LAYERS.
 	Handle      base.LayerHandle
 	OtherHandle base.LayerHandle // Of COMPARE LAYERS.
 	// Ranges are whole blocks, without a handle. COMPARE LAYERS and FIND ZEROS have exactly one.
@@ -95,7 +96,7 @@ func DecodeLayerCommand(cdb *CDB, parameters []byte, unitSize uint64) (c LayerCo
 		itemSize = layerRowSize
 	}
 	switch {
-	case c.Action > ActionCopyHome || c.IsChange() != (cdb.Opcode() == OpLayerOut) || max(c.Handle, c.OtherHandle) > base.MaxLayerHandle:
+	case c.Action > ActionCopyChanges || c.IsChange() != (cdb.Opcode() == OpLayerOut) || max(c.Handle, c.OtherHandle) > base.MaxLayerHandle:
 		return c, SenseInvalidFieldInCDB.Err()
 	case c.hasRangeInCDB():
 		c.Ranges = []base.DeviceRange{base.NewRange(offset, length*base.BlockSize)}

@@ -44,7 +44,7 @@ func (s *server) protectBackups(ctx context.Context) error {
 }
 
 func (s *server) requestBackupProtection(ctx context.Context, leaderAddress string) error {
-	client, err := admin.NewClient(config.Admin{CredentialsFile: s.settings.CredentialsFile, AdminAddresses: []string{leaderAddress}})
+	client, err := admin.NewClientWithDialer(config.Admin{CredentialsFile: s.settings.CredentialsFile, AdminAddresses: []string{leaderAddress}}, s.dial)
 	if err != nil {
 		return err
 	}

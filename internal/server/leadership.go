@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"os"
 	"sync"
 	"time"
 
@@ -27,7 +26,6 @@ func (s *server) leadTerms(ctx context.Context) {
 		IdleFenceTimeout: s.settings.IdleFenceTimeout.Duration, MaxWait: companion.MaxWait,
 		Recaller: s.nfs, Units: s.newUnitsConfig(), Logger: s.node.Logger, Metrics: coordinator.NewMetrics(s.node.Registry),
 	}
-	settings.AllowsSnapshots = os.Getenv("FENCEFS_SNAPSHOTS") == "1"
 	if s.settings.FaultInjection {
 		settings.CopyGroupNumber = control.CopyGroupNumber
 	}
@@ -63,7 +61,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	group.Go(func() { s.nfs.Lead(c) })
 	group.Go(func() { upgrade.Run(c.Context(), c, s.raft, s.node.Logger) })
 	group.Go(func() { identity.Run(c.Context(), c.Leader, s.raft, c.Units, s.node.Logger) })
-	group.Go(func() { c.Units.FollowAddresses(c.Context(), s.settings.Units) })
+	group.Go(func() { c.Units.FollowAddresses(c.Context(), s.settings.ListUnitProcesses()) })
 	s.coordinator.Store(c)
 	defer s.coordinator.Store(nil)
 	if err := s.bootstrap(c); err != nil {
@@ -72,7 +70,7 @@ func (s *server) lead(c *coordinator.Coordinator) {
 	<-c.Context().Done()
 }
 
-// bootstrap adds the configured stock hosts and units to a new cluster.
+// bootstrap adds the configured stock hosts, machines and units to a new cluster.
 func (s *server) bootstrap(c *coordinator.Coordinator) error {
 	if c.Clone().IsBootstrapped() {
 		return nil
@@ -83,6 +81,11 @@ func (s *server) bootstrap(c *coordinator.Coordinator) error {
 			command.Addresses = append(command.Addresses, network.String())
 		}
 		if _, err := metastore.Propose(c.Leader, command); err != nil {
+			return err
+		}
+	}
+	if len(s.settings.Machines) > 0 || s.settings.Healing.EvictsWithoutSlot {
+		if err := c.Healer.PutMachines(s.settings.Machines, s.settings.Healing); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ func Restore(ctx context.Context, settings config.Server, node *daemon.Node, bac
 		return plan, err
 	}
 	return restore.Run(ctx, restore.Request{
-		Options: options, Access: s.newUnitsConfig(), Configured: settings.Units, Backup: backup,
+		Options: options, Access: s.newUnitsConfig(), Configured: settings.Units, Machines: settings.Machines, Backup: backup,
 		SaveState: func(state *metadata.State) error { return writeStateFile(s.getRestorePath(), restoreMagic, state) },
 	})
 }

@@ -44,6 +44,7 @@ type server struct {
 	node     *daemon.Node
 	secret   []byte
 	gate     *netfault.Gate // nil without fault injection.
+	disk     slowDisk
 	store    *metastore.Store
 	raft     *replication.Node
 	nfs      *nfsd.Server
@@ -72,6 +73,7 @@ func Run(ctx context.Context, settings config.Server, node *daemon.Node) error {
 	if settings.FaultInjection {
 		s.gate = &netfault.Gate{}
 		node.Mux.Handle("/faults/network", s.gate)
+		node.Mux.Handle(slowDiskPath, &s.disk)
 	}
 	raftListener, err := s.listen("raft_address", settings.RaftAddress)
 	if err != nil {
@@ -113,7 +115,7 @@ func (s *server) openReplica(listener net.Listener) error {
 		ServerTLS: credentials.NewServerConfig(pki.RoleServer),
 		ClientTLS: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleServer, name) },
 		Logger:    s.node.Logger, Metrics: s.node.Registry, DropUnsynced: s.settings.FaultInjection,
-		LogFS: s.node.Machine.LogFS, Random: s.node.Machine.NewRandom(),
+		LogFS: s.node.Machine.LogFS, Random: s.node.Machine.NewRandom(), BeforeSync: s.disk.waitForSync,
 	})
 	return err
 }
@@ -129,9 +131,11 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	})
 	adminConfig := adminapi.Config{
 		Name: s.settings.Name, Raft: s.raft, Store: s.store, GetCoordinator: s.GetCoordinator, ForeignHosts: &s.foreignHosts, Logger: s.node.Logger,
-		FounderName:      slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
-		CheckUnitsUnused: func(ctx context.Context) error { return s.newUnitsConfig().CheckUnused(ctx, s.settings.Units) },
-		CaptureOwnState:  s.captureBackup,
+		FounderName: slices.MinFunc(s.settings.Peers, func(a, b config.Peer) int { return strings.Compare(a.Name, b.Name) }).Name,
+		CheckUnitsUnused: func(ctx context.Context) error {
+			return s.newUnitsConfig().CheckUnused(ctx, s.settings.ListUnitProcesses())
+		},
+		CaptureOwnState: s.captureBackup,
 	}
 	for _, peer := range s.settings.Peers {
 		adminConfig.PeerNames = append(adminConfig.PeerNames, peer.Name)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -140,7 +141,7 @@ func CallAdmin[Request, Response any](c *Cluster, endpoint admin.Endpoint[Reques
 // CreateImage creates a thin image.
 func (c *Cluster) CreateImage(name string, size config.Size) {
 	c.t.Helper()
-	CallAdmin(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(size)})
+	CallAdmin(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(size), Verifier: rand.Uint64()}) // CallAdmin may repeat it.
 }
 
 // WaitUntilImageIsUnused waits until the image called name has no attachment.

@@ -7,9 +7,10 @@ import (
 
 // Report is the activity between two samples. Each list starts with the busiest.
 type Report struct {
-	Images []Activity `json:"images"`
-	Hosts  []Activity `json:"hosts"`
-	Units  []Activity `json:"units"`
+	Images    []Activity `json:"images"`
+	Hosts     []Activity `json:"hosts"`
+	Units     []Activity `json:"units"`
+	SlowDisks []SlowDisk `json:"slow_disks"`
 	// Errors has a line for each node that could not be scraped.
 	Errors []string `json:"errors"`
 }
@@ -42,9 +43,10 @@ func (t rateTable) addIncrease(name, operation string, increase counters, second
 // CompareSamples returns the activity between two samples of the same addresses.
 func CompareSamples(earlier, later Sample) Report {
 	images, hosts, units := rateTable{}, rateTable{}, rateTable{}
-	failures := []string{}
+	failures, slowDisks := []string{}, []SlowDisk{}
 	for index, node := range later {
 		previous := earlier[index]
+		slowDisks = append(slowDisks, node.slowDisks...)
 		if err := cmp.Or(node.err, previous.err); err != nil {
 			failures = append(failures, err.Error())
 			continue
@@ -62,7 +64,7 @@ func CompareSamples(earlier, later Sample) Report {
 			}
 		}
 	}
-	return Report{images.listActivities(), hosts.listActivities(), units.listActivities(), failures}
+	return Report{images.listActivities(), hosts.listActivities(), units.listActivities(), slowDisks, failures}
 }
 
 func (t rateTable) listActivities() []Activity {

@@ -43,16 +43,26 @@ fencefs_agent_image_request_seconds_total{image=%[2]q,operation="write"} %[5]d
 
 func TestCompareSamples(t *testing.T) {
 	const unitMetrics = "fencefs_node_info{node=\"unit0\"} 1\n# TYPE fencefs_unit_requests_total counter\nfencefs_unit_requests_total{operation=\"sync\"} "
+	const leaderMetrics = `
+# TYPE fencefs_cluster_replica_disk_slow gauge
+fencefs_cluster_replica_disk_slow{replica="unit0a",unit="unit0"} 0
+fencefs_cluster_replica_disk_slow{replica="unit0b",unit="unit0"} 1
+# TYPE fencefs_cluster_unit_flush_seconds gauge
+fencefs_cluster_unit_flush_seconds{part="primary_disk",unit="unit0"} 0.001
+fencefs_cluster_unit_flush_seconds{part="mirror_link",unit="unit0"} 0.002
+fencefs_cluster_unit_flush_seconds{part="secondary_disk",unit="unit0"} 0.3
+`
 	earlier := collectSampleAt(t, 10, formatAgentMetrics("host0", "vm0", 100), formatAgentMetrics("restarted", "vm1", 900), unitMetrics+"1\n", "")
-	later := collectSampleAt(t, 12, formatAgentMetrics("host0", "vm0", 120), formatAgentMetrics("restarted", "vm1", 40), unitMetrics+"7\n", "")
+	later := collectSampleAt(t, 12, formatAgentMetrics("host0", "vm0", 120), formatAgentMetrics("restarted", "vm1", 40), unitMetrics+"7"+leaderMetrics, "")
 
 	report := CompareSamples(earlier, later)
 	slow, fast := Rate{10, 5120, 0.25}, Rate{20, 10240, 0.25}
 	expected := Report{
-		Images: []Activity{{Name: "vm1", Write: fast}, {Name: "vm0", Write: slow}},
-		Hosts:  []Activity{{Name: "restarted", Write: fast}, {Name: "host0", Write: slow}},
-		Units:  []Activity{{Name: "unit0", Sync: Rate{RequestsPerSecond: 3}}},
-		Errors: []string{later[3].err.Error()},
+		Images:    []Activity{{Name: "vm1", Write: fast}, {Name: "vm0", Write: slow}},
+		Hosts:     []Activity{{Name: "restarted", Write: fast}, {Name: "host0", Write: slow}},
+		Units:     []Activity{{Name: "unit0", Sync: Rate{RequestsPerSecond: 3}}},
+		SlowDisks: []SlowDisk{{"unit0b", "unit0", 0.001, 0.002, 0.3}},
+		Errors:    []string{later[3].err.Error()},
 	}
 	if difference := cmp.Diff(expected, report); difference != "" {
 		t.Error(difference)

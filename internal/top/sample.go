@@ -24,10 +24,11 @@ const (
 type Sample []nodeSample
 
 type nodeSample struct {
-	name     string
-	time     time.Time
-	counters map[series]counters
-	err      error
+	name      string
+	time      time.Time
+	counters  map[series]counters
+	slowDisks []SlowDisk
+	err       error
 }
 
 // series identifies counters within a node. A unit's have no image.
@@ -73,7 +74,7 @@ func ScrapeMetrics(ctx context.Context, address string) (map[string]*dto.MetricF
 }
 
 func extractCounters(families map[string]*dto.MetricFamily) nodeSample {
-	node := nodeSample{counters: map[series]counters{}}
+	node := nodeSample{counters: map[series]counters{}, slowDisks: extractSlowDisks(families)}
 	for _, metric := range families["fencefs_node_info"].GetMetric() {
 		node.name = GetLabel(metric, "node")
 	}

@@ -7,12 +7,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // A difference stream has the format "rbd diff v1" of Ceph RBD: a banner, the records of DiffHeader,
 // write and zero records, and an end record. Each record begins with its tag. Integers are little-endian.
+//
+// The format has no record for the ids of the contents, or for the sector size. They are the name of a further 't' record,
+// which precedes the real one. RBD uses only the last, and no snapshot has such a name.
 const (
 	diffBanner = "rbd diff v1\n"
+
+	contentIDsPrefix = "fencefs@" // The two ids and the sector size follow, with "@" between them.
 
 	tagFromSnapshot = 'f' // A length of 4 bytes, and the name.
 	tagToSnapshot   = 't' // The same.
@@ -34,6 +42,10 @@ type DiffHeader struct {
 	FromSnapshot string
 	// ToSnapshot names the resulting state, unless it is empty.
 	ToSnapshot string
+	// FromID and ToID identify the contents of the two snapshots. They are 0 in a stream of RBD.
+	FromID, ToID base.ContentID
+	// SectorSize is the logical block size of the image, or 0 for the default.
+	SectorSize uint32
 	// Size is that of the resulting image, in bytes.
 	Size int64
 }
@@ -42,16 +54,22 @@ type DiffHeader struct {
 type diffWriter struct{ output *bufio.Writer }
 
 func newDiffWriter(output io.Writer, header DiffHeader) diffWriter {
-	encoded := appendName(appendName([]byte(diffBanner), tagFromSnapshot, header.FromSnapshot), tagToSnapshot, header.ToSnapshot)
+	encoded := []byte(diffBanner)
+	if header.FromSnapshot != "" {
+		encoded = appendName(encoded, tagFromSnapshot, header.FromSnapshot)
+	}
+	if header.FromID != 0 || header.ToID != 0 || header.SectorSize != 0 {
+		encoded = appendName(encoded, tagToSnapshot, fmt.Sprintf("%s%s@%s@%d", contentIDsPrefix, header.FromID, header.ToID, header.SectorSize))
+		encoded = appendName(encoded, tagToSnapshot, header.ToSnapshot) // An empty name creates no snapshot.
+	} else if header.ToSnapshot != "" {
+		encoded = appendName(encoded, tagToSnapshot, header.ToSnapshot)
+	}
 	w := diffWriter{bufio.NewWriterSize(output, streamBufferBytes)}
 	_, _ = w.output.Write(littleEndian.AppendUint64(append(encoded, tagSize), uint64(header.Size)))
 	return w
 }
 
 func appendName(buffer []byte, tag byte, name string) []byte {
-	if name == "" {
-		return buffer
-	}
 	return append(littleEndian.AppendUint32(append(buffer, tag), uint32(len(name))), name...)
 }
 
@@ -109,7 +127,7 @@ func (r *DiffReader) readHeader() error {
 				return err
 			}
 		case r.nextTag == tagToSnapshot && r.ToSnapshot == "":
-			if r.ToSnapshot, err = r.readName(); err != nil {
+			if err := r.readToSnapshot(); err != nil {
 				return err
 			}
 		case r.nextTag == tagSize && r.Size < 0:
@@ -124,6 +142,19 @@ func (r *DiffReader) readHeader() error {
 			return nil
 		}
 	}
+}
+
+func (r *DiffReader) readToSnapshot() error {
+	name, err := r.readName()
+	ids, hasIDs := strings.CutPrefix(name, contentIDsPrefix)
+	if err != nil || !hasIDs {
+		r.ToSnapshot = name
+		return err
+	}
+	if _, err := fmt.Sscanf(ids, "%x@%x@%d", &r.FromID, &r.ToID, &r.SectorSize); err != nil {
+		return r.newFormatError("%q are not two content ids and a sector size", ids)
+	}
+	return nil
 }
 
 func (r *DiffReader) newFormatError(format string, arguments ...any) error {

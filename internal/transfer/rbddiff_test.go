@@ -23,7 +23,7 @@ func applyStream(stream []byte) (header DiffHeader, image []byte, err error) {
 }
 
 func TestDiffStreamSurvivesEncoding(t *testing.T) {
-	header := DiffHeader{FromSnapshot: "a", ToSnapshot: "b c", Size: 2*chunkBytes + 777}
+	header := DiffHeader{FromSnapshot: "a", ToSnapshot: "b c", FromID: 1<<64 - 1, ToID: 3, SectorSize: 4096, Size: 2*chunkBytes + 777}
 	expected := bytes.Repeat([]byte{0xff}, int(header.Size))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected[100:])
 	clear(expected[5000:30000])
@@ -48,16 +48,17 @@ func TestInvalidDiffStreamsAreRefused(t *testing.T) {
 	_, _, err := applyStream([]byte(valid))
 	require.NoError(t, err)
 	expectedErrors := map[string]string{
-		"":                                    "is empty",
-		"QFI\xfb":                             "no difference stream",
-		"rbd diff v2\n":                       "only 'rbd diff v1'",
-		diffBanner + "e":                      "no size record",
-		diffBanner + "s" + encode(1<<63):      "the image size is 9223372036854775808",
-		diffBanner + "t\xff\xff\xff\xff":      "the length of a snapshot name is 4294967295",
-		header + "s" + encode(1):              "unexpected tag 's'",
-		header + "x":                          "unexpected tag 'x'",
-		header + "z" + encode(101):            "the offset of a record is 101",
-		header + "w" + encode(98) + encode(3): "the length of a record is 3, and the limit is 2",
+		"":                                         "is empty",
+		"QFI\xfb":                                  "no difference stream",
+		"rbd diff v2\n":                            "only 'rbd diff v1'",
+		diffBanner + "e":                           "no size record",
+		diffBanner + "s" + encode(1<<63):           "the image size is 9223372036854775808",
+		diffBanner + "t\xff\xff\xff\xff":           "the length of a snapshot name is 4294967295",
+		header + "s" + encode(1):                   "unexpected tag 's'",
+		header + "t\x09\x00\x00\x00fencefs@1":      "not two content ids",
+		header + "x":                               "unexpected tag 'x'",
+		header + "z" + encode(101):                 "the offset of a record is 101",
+		header + "w" + encode(98) + encode(3):      "the length of a record is 3, and the limit is 2",
 		header + "w" + encode(1) + encode(1<<64-1): "the length of a record is 18446744073709551615",
 		valid[:len(valid)-1] + "t":                 "unexpected tag 't'",
 		valid + valid:                              "data follows the end record",

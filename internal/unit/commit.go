@@ -135,7 +135,7 @@ func (u *unit) AdoptState(encoded []byte) error {
 	u.mutex.Lock()
 	u.faults.landings.recordRole(control.LandingResynchronization, u.state.Epoch)
 	for key, grant := range u.state.Shared.Keys.Live {
-		if _, isLive := shared.Keys.Live[key]; !isLive {
+		if shared.Keys.IsRetired(key) {
 			u.faults.landings.recordPreempt(reservation.Registration{Nexus: reservation.Nexus{InitiatorName: grant.InitiatorName}, Key: key})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -19,6 +20,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+control.StatusPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.getStatus()) })
 	mux.Handle("POST "+control.ReconcilePath, newChangeHandler(u, u.reconcile))
+	mux.HandleFunc("GET "+control.KeysPath, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, u.listAdmittedKeys()) })
 	mux.Handle("POST "+control.AdmitPath, newChangeHandler(u, u.admit))
 	mux.Handle("POST "+control.WithdrawPath, newChangeHandler(u, u.withdraw))
 	mux.Handle("POST "+control.SwitchPath, newChangeHandler(u, u.switchHistory))
@@ -30,11 +32,13 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.SyncPath, newChangeHandler(u, u.syncDisk))
 	mux.Handle("POST "+control.VerifyPath, newChangeHandler(u, u.requestVerification))
 	mux.Handle("POST "+control.ConvertPath, newChangeHandler(u, u.convertStore))
+	mux.Handle("POST "+control.AssignPath, newChangeHandler(u, u.assignSlot))
+	mux.Handle("POST "+control.ErasePath, newChangeHandler(u, u.eraseSlot))
 	return mux
 }
 
-// newChangeHandler returns a handler that passes a JSON body to apply, and answers with the unit's status.
-func newChangeHandler[Request any](u *unit, apply func(*Request) error) http.HandlerFunc {
+// newChangeHandler returns a handler that passes a JSON body to apply, and answers with the status of process.
+func newChangeHandler[Request any](process interface{ getStatus() control.Status }, apply func(*Request) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
 		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, control.MaxMessageSize)).Decode(&request); err != nil {
@@ -42,7 +46,7 @@ func newChangeHandler[Request any](u *unit, apply func(*Request) error) http.Han
 		} else if err := apply(&request); err != nil {
 			http.Error(writer, err.Error(), control.GetHTTPStatus(err))
 		} else {
-			writeJSON(writer, u.getStatus())
+			writeJSON(writer, process.getStatus())
 		}
 	}
 }
@@ -68,6 +72,9 @@ func (u *unit) getDiskWarning(space store.Statistics) string {
 
 func (u *unit) getStatus() control.Status {
 	space := u.store.Statistics()
+	if u.faults.isDiskFull.Load() {
+		space.AvailableBytes = 0
+	}
 	if space.AvailableBytes >= minAvailableBytes {
 		u.hasRefusedWrite.Store(false)
 	}
@@ -77,8 +84,10 @@ func (u *unit) getStatus() control.Status {
 		TargetName:       u.settings.TargetName,
 		SizeBytes:        u.getSize(),
 		AllocatedBytes:   space.UsedBytes,
+		AvailableBytes:   space.AvailableBytes,
+		ReleasableBytes:  space.ReleasableBytes,
 		DiskWarning:      u.getDiskWarning(space),
-		IsDiskFull:       space.AvailableBytes < minAvailableBytes || u.faults.isDiskFull.Load(),
+		IsDiskFull:       space.AvailableBytes < minAvailableBytes,
 		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
 		PathWarnings:     pathmtu.ListWarnings(),
 		Mirror:           u.volume.GetStatus(),
@@ -99,7 +108,7 @@ func (u *unit) getStatus() control.Status {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
 	status.Mirror.IsResynchronizing, status.Mirror.PeerName = u.state.IsResynchronizing, u.state.PeerName
-	status.Mirror.PeerAddress = u.state.PeerAddress
+	status.Mirror.PeerAddress, status.Mirror.UncopiedBlockEpoch = u.state.PeerAddress, u.state.UncopiedBlockEpoch
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())
@@ -181,6 +190,7 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	if request.PermitsRecords {
 		u.volume.PermitRecords()
 	}
+	u.volume.SetPeerExcluded(request.ExcludesPeer)
 	if err := u.assumeRole(request); err != nil {
 		return err
 	}
@@ -188,7 +198,7 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 		return u.saveChangedState() // Its keys come from the primary, whose stream waits for every save.
 	}
 	err := u.applyInOrder(request.Stamp, func() error {
-		u.replaceAdmissionsLocked(request.Admissions, request.HighestKey)
+		u.replaceAdmissionsLocked(request)
 		u.receiptKey = request.ReceiptKey
 		u.beginServiceLocked(permitsLayers)
 		return nil
@@ -199,13 +209,14 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	return err
 }
 
-func (u *unit) replaceAdmissionsLocked(admissions control.Admissions, highestKey base.Key) {
-	previousInitiators := u.initiators
+func (u *unit) replaceAdmissionsLocked(request *control.ReconcileRequest) {
+	admissions, previousInitiators := request.Admissions, u.initiators
+	u.admitsOnDemand = request.AdmitsOnDemand
 	u.initiators, u.writableRanges = make(map[string]control.Initiator), make(map[base.Key]rangeSet)
 	u.addAdmissionsLocked(admissions)
 	u.refreshPermissionsLocked(func(n *nexus) bool { return n.permission.Load().isStock })
 	effects := u.publishChangeLocked(nil, func() reservation.Effects {
-		return u.state.Shared.Keys.Reconcile(admissions.Grants, highestKey)
+		return u.state.Shared.Keys.Reconcile(admissions.Grants, request.OtherKeys, request.HighestKey)
 	})
 	u.uncommitted.preempted = append(u.uncommitted.preempted, effects.Removed...)
 	for id, n := range u.nexuses {
@@ -230,6 +241,12 @@ func (u *unit) updateWritableRangesLocked(updates []control.KeyRanges, combine f
 	u.refreshPermissionsLocked(func(n *nexus) bool {
 		return slices.ContainsFunc(updates, func(update control.KeyRanges) bool { return update.Key == n.permission.Load().key })
 	})
+}
+
+func (u *unit) listAdmittedKeys() []base.Key {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return slices.Sorted(maps.Keys(u.state.Shared.Keys.Live))
 }
 
 // admit needs no commit: a unit that restarts or is promoted is reconciled before it serves.

@@ -27,6 +27,7 @@ type faultState struct {
 	disk                             *slowDisk
 	landings                         *landingRecord
 	hostGate, serverGate, mirrorGate *netfault.Gate
+	stateSaveGate                    netfault.Gate
 	controls                         http.Handler
 
 	isQueueHeld atomic.Bool
@@ -97,7 +98,16 @@ func (u *unit) mountFaultControls() {
 
 func (u *unit) setFaults(faults *control.Faults) error {
 	u.faults.isDiskFull.Store(faults.IsDiskFull)
-	u.faults.disk.setLatency(faults.DiskLatency)
+	if faults.AreStateSavesHeld {
+		u.faults.stateSaveGate.Hold()
+	} else {
+		u.faults.stateSaveGate.Release()
+	}
+	if faults.DiskLatency == 0 {
+		u.faults.disk.setLatency(0)
+	} else { // releaseQueues would wait for a command that has met the hung disk.
+		defer u.faults.disk.setLatency(faults.DiskLatency)
+	}
 	u.faults.injector.SetFaults(store.Faults{
 		TrackUnflushed: faults.IsCacheVolatile,
 		HoldWrites:     faults.AreWritesHeld,

@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/unit/control"
+	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
@@ -25,6 +26,9 @@ func TestFullPrimaryIsReplaced(t *testing.T) {
 	small := u.Processes[1]
 	small.Stop()
 	u.Converge()
+	if !isRingSelected() {
+		small.Settings.StoreEngine = string(store.EngineInPlace)
+	}
 	require.NoError(t, unix.Mount("tmpfs", small.Settings.DataDirectory, "tmpfs", 0, smallSize))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(small.Settings.DataDirectory, unix.MNT_DETACH)) })
 	small.Start()

@@ -1,10 +1,13 @@
 package unit_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -12,14 +15,23 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// TestMain runs the tests with the default engine. Unless the environment selects an engine, a child
-// process runs them at the same time with the ring.
+// maxParallelTestCount is the default of -parallel. All daemons share this process, and no leader restarts a stream that ends after 1.2 s of starvation.
+const maxParallelTestCount = 12
+
+// TestMain runs the tests with the engine that the environment selects. Without
+// one it selects the ring, and a child process runs them at the same time with the log engine.
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTestCount))); err != nil {
+		panic(err)
+	}
 	if os.Getenv(testcluster.StoreEngineVariable) != "" {
 		os.Exit(m.Run())
 	}
+	if err := os.Setenv(testcluster.StoreEngineVariable, string(store.EngineRing)); err != nil {
+		panic(err)
+	}
 	result := make(chan error)
-	go func() { result <- repeatTests(store.EngineRing) }()
+	go func() { result <- repeatTests(store.EngineLog) }()
 	exitCode := m.Run()
 	if err := <-result; err != nil {
 		fmt.Println(err)

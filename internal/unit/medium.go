@@ -3,7 +3,6 @@ package unit
 import (
 	"bytes"
 	"errors"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
@@ -97,6 +96,9 @@ func (n *nexus) writeRepeatedly(task *target.Task, extent base.DeviceRange) erro
 	return nil
 }
 
+// minConcurrentReadLength is the size from which a busy session leaves even a read from memory to another goroutine.
+const minConcurrentReadLength = 128 << 10
+
 func (n *nexus) startRead(task *target.Task) {
 	extent := n.request.Ranges[0]
 	if !n.session.AddBufferedLength(int(extent.Length())) { // The reply subtracts it.
@@ -107,11 +109,11 @@ func (n *nexus) startRead(task *target.Task) {
 	n.statistics[readBytes] += extent.Length()
 	reply := n.newReply(task, int(extent.Length()))
 	reply.needsFlush = n.request.IsFUA
-	reply.buffer = readBuffers.Get().(*[]byte)
-	*reply.buffer = slices.Grow((*reply.buffer)[:0], int(extent.Length()))
-	reply.result.Data = (*reply.buffer)[:extent.Length()]
+	reply.result.Buffer = target.NewDataBuffer(int(extent.Length()))
+	reply.result.Data = *reply.result.Buffer
+	isConcurrent := extent.Length() >= minConcurrentReadLength && n.backlog.getSize() > reply.getBacklogSize()
 	switch {
-	case extent.IsEmpty() || n.tryReadMedium(reply.result.Data, extent.Start): // A key check must not touch the medium.
+	case extent.IsEmpty() || !isConcurrent && n.tryReadMedium(reply.result.Data, extent.Start): // A key check must not touch the medium.
 		n.finishReply(reply)
 	case task.IsOrdered():
 		reply.readData(extent)

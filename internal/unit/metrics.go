@@ -88,7 +88,7 @@ func (u *unit) collectStorageMetrics(sink metricSink) {
 	space, integrity := u.store.Statistics(), &u.volume.Statistics
 	sink.emitCount("size_bytes", "Capacity of the logical unit.", u.getSize())
 	sink.emitCount("used_bytes", "Space that the store occupies.", space.UsedBytes)
-	sink.emitCount("available_bytes", "Free space of the store's file system.", space.AvailableBytes)
+	sink.emitCount("available_bytes", "Free space of the store's file system, with what its log can give back.", space.AvailableBytes+space.ReleasableBytes)
 	sink.emitCount("disk_syncs_total", "Group flushes that reached the disk.", space.SyncCount)
 	sink.emitCount("store_written_bytes_total", "Data that the store wrote to its file system.", space.WrittenBytes)
 	sink.emitCount("relocated_bytes_total", "Data copied by log cleaning.", space.RelocatedBytes)

@@ -134,7 +134,7 @@ func TestReturningSecondaryReceivesOnlyTheChanges(t *testing.T) {
 	host.saveBlocks(0, 2048, 1)
 	u.Processes[1].Stop()
 	u.Converge()
-	host.saveBlocks(1024, 16, 2)
+	logIn(t, u, 1).saveBlocks(1024, 16, 2) // A primary that has waited 600 ms for its epoch has ended the earlier session.
 	u.Processes[1].Start()
 	u.Converge()
 	if copied := u.GetStatus(0).Mirror.CopiedBytes; copied != 16*base.BlockSize {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/fairness"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/disk"
@@ -23,6 +24,7 @@ type nexus struct {
 	id      reservation.Nexus
 	disk    disk.Disk
 	layers  layer.Volume
+	flow    fairness.Flow
 	closed  chan struct{}
 
 	receiptSigner *control.ReceiptSigner     // Used only by GetFlushReceipt.
@@ -36,14 +38,16 @@ type nexus struct {
 	withdrawalCount, settledWithdrawalCount atomic.Uint64
 
 	// mutex is held from the permission check of a command to the end of its change to the medium.
-	mutex           sync.Mutex
-	request         disk.Request // The command being run.
-	spareReply      *reply
-	statistics      statistics // Of the current batch.
-	hasPendingFlush bool       // In the current batch.
-	replySize       int        // Of the current batch, in bytes.
-	heldTasks       []heldTask
-	prefetchExtents [16]base.DeviceRange
+	mutex              sync.Mutex
+	request            disk.Request // The command being run.
+	spareReply         *reply
+	statistics         statistics // Of the current batch.
+	hasPendingFlush    bool       // In the current batch.
+	hasDeferredBarrier bool       // In the current batch.
+	replySize          int        // Of the current batch, in bytes.
+	heldTasks          []heldTask
+	batch              writeBatch
+	prefetchExtents    [16]base.DeviceRange
 }
 
 // newNexus runs under u.mutex.
@@ -55,6 +59,7 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 		disk:    disk.Disk{Designator: designator, Size: u.getSizeLocked(), MaxTransferLength: target.MaxTransferLength},
 		layers:  u.layers,
 		closed:  make(chan struct{}),
+		flow:    u.flows.NewFlow(),
 	}
 	n.disk.HasLayers = !u.settings.Standalone && n.disk.Size <= base.MaxLayeredUnitSize
 	n.backlog.decreased.L = &n.backlog.mutex
@@ -85,6 +90,7 @@ func (n *nexus) startTasks(tasks []target.Task) (count int) {
 			n.session.Complete(&tasks[count], target.Result{Err: err})
 		}
 	}
+	n.applyBatchedWrites()
 	return count
 }
 
@@ -93,7 +99,12 @@ func (n *nexus) runBatch(run func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	startTime := time.Now()
+	n.session.SetHasNeighbor(n.flow.HasNeighbor(startTime))
 	run()
+	if n.hasDeferredBarrier {
+		n.hasDeferredBarrier = false
+		n.unit.volume.SendBarriers()
+	}
 	n.statistics.shareDuration(time.Since(startTime))
 	n.unit.statistics.moveFrom(&n.statistics)
 }
@@ -110,6 +121,14 @@ func (n *nexus) startTask(task *target.Task) error {
 		}
 		return err
 	}
+	if n.request.Operation == disk.OperationFlush && task.CDB.GroupNumber() == fairness.SmallFlushGroup {
+		n.flow.RecordSmallFlush(time.Now())
+	}
+	isHeld := n.unit.faults.isQueueHeld.Load() || len(n.heldTasks) > 0
+	if !isHeld && !n.hasAttention.Load() && n.tryBatchWrite(task, permission) {
+		return nil
+	}
+	n.applyBatchedWrites()
 	opcode := task.CDB.Opcode()
 	switch {
 	case opcode == scsi.OpRequestSense: // It reports and clears a unit attention (SAM-5 §5.14).
@@ -120,7 +139,7 @@ func (n *nexus) startTask(task *target.Task) error {
 		return n.startReservationCommand(task)
 	case n.request.Operation == disk.OperationNone:
 		return n.completeWith(task, n.disk.Describe)
-	case n.unit.faults.isQueueHeld.Load() || len(n.heldTasks) > 0:
+	case isHeld:
 		return n.holdTask(task, permission)
 	}
 	return n.accessMedium(task, permission)

@@ -14,8 +14,6 @@ import (
 // maxBacklogSize is the size of a session's unfinished replies, in bytes, above which it starts no new batch.
 const maxBacklogSize = 16 << 20
 
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // reply is the result of a command that may have to wait for the disk or the
 // mirror. The session's later commands run meanwhile, and no goroutine waits for it.
 type reply struct {
@@ -23,8 +21,7 @@ type reply struct {
 	barrier    mirror.Barrier
 	task       target.Task
 	result     target.Result
-	needsFlush bool    // The barrier is a flush instead of a confirmation.
-	buffer     *[]byte // From readBuffers.
+	needsFlush bool // The barrier is a flush instead of a confirmation.
 	dataLength int
 	startTime  time.Time
 }
@@ -36,7 +33,7 @@ func (n *nexus) newReply(task *target.Task, dataLength int) *reply {
 		r.barrier.OnComplete = r.completeBarrier
 	}
 	r.task, r.result, r.needsFlush, r.dataLength, r.startTime = *task, target.Result{}, false, dataLength, time.Now()
-	r.task.Data = nil
+	r.task.Data, r.barrier.IsSendDeferred, r.barrier.IsAlone = nil, false, false
 	n.replySize += r.getBacklogSize()
 	n.backlog.add(r.getBacklogSize())
 	return r
@@ -47,11 +44,12 @@ func (r *reply) getBacklogSize() int { return 1 + r.dataLength }
 
 // finishReply answers within the current batch if it can, and then reuses r.
 func (n *nexus) finishReply(r *reply) {
+	r.barrier.IsSendDeferred = true
 	if needsFlush := r.needsFlush; r.startBarrier() {
 		r.queueResponse()
 		n.spareReply = r
-	} else if needsFlush {
-		n.hasPendingFlush = true
+	} else {
+		n.hasDeferredBarrier, n.hasPendingFlush = true, n.hasPendingFlush || needsFlush
 	}
 }
 
@@ -84,20 +82,21 @@ func (r *reply) completeBarrier(err error) {
 func (r *reply) sendLater() {
 	if duration := uint64(time.Since(r.startTime)); r.needsFlush {
 		r.nexus.unit.statistics[flushNanoseconds].Add(duration)
-	} else if r.buffer != nil {
+	} else if r.result.Buffer != nil {
 		r.nexus.unit.statistics[readNanoseconds].Add(duration)
 	}
 	r.queueResponse()
-	r.nexus.session.ScheduleSend()
+	if r.barrier.IsAlone {
+		r.nexus.session.SendWithoutBlocking()
+	} else {
+		r.nexus.session.ScheduleSend()
+	}
 }
 
 func (r *reply) queueResponse() {
 	r.nexus.session.AddBufferedLength(-r.dataLength)
 	r.nexus.session.Complete(&r.task, r.result)
-	if r.buffer != nil {
-		readBuffers.Put(r.buffer)
-		r.buffer, r.result.Data = nil, nil
-	}
+	r.result = target.Result{}
 	r.nexus.backlog.add(-r.getBacklogSize())
 }
 
@@ -113,6 +112,12 @@ func (b *backlog) add(size int) {
 	b.size += size
 	b.mutex.Unlock()
 	b.decreased.Signal()
+}
+
+func (b *backlog) getSize() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.size
 }
 
 func (b *backlog) waitUntilAtMost(size int) {

@@ -56,7 +56,7 @@ func (u *unit) changeReservations(sender *nexus, command reservation.Command) (e
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	keys := &u.state.Shared.Keys
-	_, wasLive := keys.Live[command.ActionKey]
+	wasRetired, previousKey := keys.IsRetired(command.ActionKey), keys.Reservations.GetKey(sender.id)
 	effects := u.publishChangeLocked(sender, func() (effects reservation.Effects) {
 		if u.settings.Standalone {
 			effects, err = keys.Reservations.Apply(command)
@@ -69,7 +69,10 @@ func (u *unit) changeReservations(sender *nexus, command reservation.Command) (e
 	if isPreempt(command) {
 		u.uncommitted.preempted = append(u.uncommitted.preempted, effects.Removed...)
 	}
-	if _, isLive := keys.Live[command.ActionKey]; wasLive && !isLive {
+	if u.admitsOnDemand {
+		keys.ReleaseKey(previousKey) // Its host may have unregistered it.
+	}
+	if !wasRetired && keys.IsRetired(command.ActionKey) {
 		delete(u.writableRanges, command.ActionKey)
 		if len(effects.Removed) == 0 { // The key was retired before it was registered.
 			u.uncommitted.preempted = append(u.uncommitted.preempted, reservation.Registration{Key: command.ActionKey})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
@@ -150,6 +151,56 @@ func TestDamagedBlocksUnderTwoDamagedTablesAreRepairedFromAStaleSecondary(t *tes
 		writePage(t, u.Processes[0], ringHomeFileName, index, bytes.Repeat([]byte{byte(index)}, base.BlockSize))
 	}
 	requireIntactReplicas(t, u)
+}
+
+// Blocks 0 to 99 change while the secondary is away. Eight of the others are damaged, which no search among so many differences finds.
+func TestUnchangedBlocksUnderTwoDamagedTablesKeepTheirCopiesOnAStaleSecondary(t *testing.T) {
+	skipWithoutRing(t)
+	for name, isWrittenAgain := range map[string]bool{"idle": false, "written again": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := unittest.StartUnit(t, 2)
+			primary, host := u.Processes[0], registerKey(t, u, 1)
+			host.saveBlocks(0, 256, 1)
+			host.destageFirstBlock(t, primary, 1)
+			time.Sleep(time.Second) // The primary learns that the secondary has them.
+			u.Processes[1].Stop()
+			u.Converge()
+			host = logIn(t, u, 1)
+			for index := range 100 {
+				host.saveBlocks(index, 1, byte(2+index))
+			}
+			host.destageFirstBlock(t, primary, 2)
+			primary.Stop()
+			for _, name := range ringTableFileNames[:2] {
+				writeFirstPage(t, primary, name, make([]byte, base.BlockSize))
+			}
+			for index := int64(180); index < 256; index += 10 {
+				writePage(t, primary, ringHomeFileName, index, bytes.Repeat([]byte{byte(index)}, base.BlockSize))
+			}
+			primary.Start()
+			firstValue := byte(2)
+			if isWrittenAgain {
+				u.Converge()
+				host, firstValue = logIn(t, u, 1), 3
+				host.saveBlocks(0, 1, firstValue)
+				host.destageFirstBlock(t, primary, firstValue)
+			}
+			u.Processes[1].Start()
+			u.Converge()
+			for range u.Processes {
+				reader := logIn(t, u, 1)
+				reader.requireBlocks(0, 1, firstValue)
+				for index := 1; index < 100; index++ {
+					reader.requireBlocks(index, 1, byte(2+index))
+				}
+				reader.requireBlocks(100, 156, 1)
+				if u.Record.IsRedundant() {
+					failOver(u)
+				}
+			}
+		})
+	}
 }
 
 func TestLostWritesToTheRingNeverGiveTheOldDataOfAPeer(t *testing.T) {

@@ -32,12 +32,20 @@ func Run(ctx context.Context, settings config.Unit, node *daemon.Node) error {
 // RunOnDisk is Run with the store on simulatedDisk, unless that is nil.
 func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, simulatedDisk *ring.SimulatedDisk) error {
 	var running atomic.Pointer[unit]
-	mountMonitoring(node, &running)
+	var free atomic.Pointer[freeSlot]
+	mountMonitoring(node, &running, &free)
+	disk := slotDisk{settings, node, simulatedDisk}
 	for conversionError := error(nil); ; {
+		settings, err := disk.waitForAssignment(ctx, free.Store)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
 		runContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 		u, err := openUnit(settings, node, simulatedDisk, stop)
 		if err != nil {
-			stop(nil)
+			if stop(nil); disk.abandonAssignment(ctx, err) {
+				continue
+			}
 			return errors.Join(conversionError, err)
 		}
 		u.conversion.recordFailure(conversionError)
@@ -46,6 +54,9 @@ func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, sim
 		switch {
 		case ctx.Err() != nil:
 			return err
+		case errors.Is(cause, errSlotChanged): // An error of the closing concerns only the erased data.
+			conversionError = nil
+			continue
 		case !errors.Is(cause, errDiscardStore) && !errors.Is(cause, errCopyStore):
 			return cause
 		case err != nil:
@@ -58,7 +69,7 @@ func RunOnDisk(ctx context.Context, settings config.Unit, node *daemon.Node, sim
 }
 
 // mountMonitoring serves the metrics, the readiness and the fault controls of whichever unit is running.
-func mountMonitoring(node *daemon.Node, running *atomic.Pointer[unit]) {
+func mountMonitoring(node *daemon.Node, running *atomic.Pointer[unit], free *atomic.Pointer[freeSlot]) {
 	node.Registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		if u := running.Load(); u != nil {
 			u.newCollector().Collect(metrics)
@@ -67,6 +78,9 @@ func mountMonitoring(node *daemon.Node, running *atomic.Pointer[unit]) {
 	node.SetReadinessCheck(func(ctx context.Context) error {
 		if u := running.Load(); u != nil {
 			return u.checkReadiness(ctx)
+		}
+		if slot := free.Load(); slot != nil {
+			return slot.checkReadiness()
 		}
 		return errors.New("starting")
 	})
@@ -97,6 +111,7 @@ func (u *unit) serve(ctx, runContext context.Context, running *atomic.Pointer[un
 		u.stop(nil)
 	}
 	u.faults.disk.setLatency(0)
+	u.faults.stateSaveGate.Release()
 	result := make(chan error, 1)
 	go func() {
 		u.shutDown()

@@ -146,6 +146,13 @@ func (l slowRecordLog) ReadVersions(buffer []byte, first ring.BlockNumber, versi
 	return l.RecordLog.ReadVersions(buffer, first, versions)
 }
 
+func (l slowRecordLog) WriteBatch(requests []ring.Request) error {
+	for _, request := range requests {
+		l.disk.waitForCacheSpace(len(request.Data))
+	}
+	return l.RecordLog.WriteBatch(requests)
+}
+
 func (l slowRecordLog) AppendRecord(record ring.Record) error {
 	l.disk.waitForCacheSpace(len(record.Changes) * base.BlockSize)
 	return l.RecordLog.AppendRecord(record)

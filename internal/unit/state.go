@@ -28,8 +28,10 @@ import (
 )
 
 const (
-	stateFileName      = "state"
-	stateFormatVersion = 1
+	stateFileName         = "state"
+	storeDirectoryName    = "store"
+	unprovenBlockFileName = "unproven-blocks"
+	stateFormatVersion    = 1
 	// stateFileSize is the space reserved for the state, enough for several thousand hosts.
 	stateFileSize = 1 << 20
 	// stateCopyOffset is where a state that ends before it is stored again. Releases up to 0.3.0~pre1 wrote no copy.
@@ -59,6 +61,7 @@ type durableState struct {
 	// History and DiskID are absent from the files of release 0.2.0.
 	History base.History `json:"history,omitzero"`
 	DiskID  base.DiskID  `json:"disk_id,omitempty"`
+	Slot    slotState    `json:"slot,omitzero"`
 
 	Shared      sharedState   `json:"shared"`
 	Epoch       control.Epoch `json:"epoch"`
@@ -78,6 +81,8 @@ type durableState struct {
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
 	// Divergence is that of a primary at its orderly stop. It is removed once the replica serves or is in sync again.
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
+	// UncopiedBlockEpoch is that of control.MirrorStatus.
+	UncopiedBlockEpoch control.Epoch `json:"uncopied_block_epoch,omitempty"`
 	// HasBegunConversion means that the store may have another engine than store_engine names.
 	HasBegunConversion bool `json:"has_begun_conversion,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
@@ -94,21 +99,14 @@ type stateFile struct {
 
 func loadState(settings config.Unit) (state durableState, isNew bool, err error) {
 	directory, isStandalone := settings.DataDirectory, settings.Standalone
-	state.TargetName = settings.TargetName
-	path := filepath.Join(directory, stateFileName)
-	encoded, err := readStateFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		state.Shared.Designator, state.DiskID = newDesignator(), base.NewDiskID()
-		return state, true, nil
-	}
-	if err == nil {
-		// A killed process may not have synced its exchange, and then the spare file is still the durable one.
-		err = errors.Join(json.Unmarshal(encoded, &state), atomicfile.SyncDirectory(directory))
-	}
+	state, isNew, err = readState(directory)
+	state.TargetName = cmp.Or(state.TargetName, settings.TargetName)
 	keys := &state.Shared.Keys
 	switch {
 	case err != nil:
-		return state, false, fmt.Errorf("read %s: %w", path, err)
+		return state, false, err
+	case isNew:
+		state.Shared.Designator = newDesignator()
 	case isStandalone && keys.Term != 0:
 		return state, false, fmt.Errorf("%s belongs to a cluster; start the unit with --config", directory)
 	case state.TargetName != settings.TargetName && keys.Term != 0:
@@ -119,6 +117,23 @@ func loadState(settings config.Unit) (state durableState, isNew bool, err error)
 		keys.Reservations = reservation.State{}
 	}
 	state.TargetName, state.DiskID = settings.TargetName, cmp.Or(state.DiskID, base.NewDiskID())
+	return state, isNew || state.Slot.Name != "" && keys.Term == 0, nil
+}
+
+// readState returns the content of the state file in directory, or reports that there is none.
+func readState(directory string) (state durableState, isMissing bool, err error) {
+	path := filepath.Join(directory, stateFileName)
+	encoded, err := readStateFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return state, true, nil
+	}
+	if err == nil {
+		// A killed process may not have synced its exchange, and then the spare file is still the durable one.
+		err = errors.Join(json.Unmarshal(encoded, &state), atomicfile.SyncDirectory(directory))
+	}
+	if err != nil {
+		return state, false, fmt.Errorf("read %s: %w", path, err)
+	}
 	return state, false, nil
 }
 
@@ -162,6 +177,14 @@ func newDesignator() (designator control.Designator) {
 	return designator
 }
 
+// RecordUncopiedBlock implements mirror.Owner.
+func (u *unit) RecordUncopiedBlock() error {
+	u.mutex.Lock()
+	u.state.UncopiedBlockEpoch = u.state.Epoch
+	u.mutex.Unlock()
+	return u.saveChangedState()
+}
+
 // saveState makes the current state durable on this replica. It always writes, so it also tests the disk.
 func (u *unit) saveState() error { return u.writeState(false) }
 
@@ -182,14 +205,20 @@ func (u *unit) writeState(skipsUnchanged bool) error {
 	}
 	defer u.watchdog.BeginAccess().End()
 	u.faults.disk.waitForAccess()
+	u.faults.stateSaveGate.Wait(nil)
 	u.node.Machine.WaitForDisk()
-	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
-	err := replaceInReservedSpace(filepath.Join(u.settings.DataDirectory, stateFileName), append(file, 0))
+	err := writeStateFile(u.settings.DataDirectory, state)
 	if u.savedState = state; err != nil {
 		u.savedState = nil
 		u.failStorage(err)
 	}
 	return err
+}
+
+// writeStateFile stores an encoded durableState.
+func writeStateFile(directory string, state []byte) error {
+	file := encodeJSON(stateFile{stateFormatVersion, crc32.ChecksumIEEE(state), state})
+	return replaceInReservedSpace(filepath.Join(directory, stateFileName), append(file, 0))
 }
 
 // replaceInReservedSpace replaces a file atomically. It exchanges two

@@ -18,6 +18,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/fairness"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
@@ -45,10 +46,11 @@ type unit struct {
 	witness             *runtimeWitness // It contains acknowledgedCounter. mutex guards its other fields.
 	statistics          sharedStatistics
 	watchdog            store.Watchdog
-	hasRefusedWrite     atomic.Bool    // For lack of space, since a status last found some.
-	isStopping          atomic.Bool    // See waitForSwitchover.
-	acceptsLayers       atomic.Bool    // Once sharedState.LayeredSize is committed.
-	errorLog            rate.Sometimes // Limits the log records of errors that repeat.
+	hasRefusedWrite     atomic.Bool      // For lack of space, since a status last found some.
+	flows               fairness.Tracker // Of the sessions.
+	isStopping          atomic.Bool      // See waitForSwitchover.
+	acceptsLayers       atomic.Bool      // Once sharedState.LayeredSize is committed.
+	errorLog            rate.Sometimes   // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
 	isFileClosed bool
@@ -67,6 +69,7 @@ type unit struct {
 	uncommitted    uncommittedWork
 	nexuses        map[reservation.Nexus]*nexus
 	isServing      bool
+	admitsOnDemand bool         // From cluster version 7, when the secondary keeps dormant keys too.
 	layers         layer.Volume // From beginServiceLocked to closeLayers.
 	assignment     control.MirrorAssignment
 	identityError  string // Why the latest Reconcile found another unit's data.
@@ -96,7 +99,7 @@ func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.Simul
 		nexuses:   make(map[reservation.Nexus]*nexus),
 	}
 	err = u.openStore(store.Options{
-		Directory:  filepath.Join(settings.DataDirectory, "store"),
+		Directory:  filepath.Join(settings.DataDirectory, storeDirectoryName),
 		Size:       uint64(settings.Size),
 		ExtraSize:  layer.GetStoreSize(uint64(settings.Size)) - uint64(settings.Size),
 		Engine:     store.Engine(settings.StoreEngine),
@@ -147,7 +150,7 @@ func (u *unit) initialize(isNew bool) error {
 		AcknowledgedCounter:  u.acknowledgedCounter,
 		OpenCounter:          u.store.FlushCounter(),
 		Divergence:           u.state.Divergence,
-		UnprovenBlockPath:    filepath.Join(u.settings.DataDirectory, "unproven-blocks"),
+		UnprovenBlockPath:    filepath.Join(u.settings.DataDirectory, unprovenBlockFileName),
 	})
 	u.updateMirroredSize(false)
 	if u.settings.Standalone {

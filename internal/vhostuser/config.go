@@ -1,8 +1,10 @@
 package vhostuser
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net"
 	"time"
 
@@ -19,10 +21,8 @@ const (
 	offeredProtocolFeatures = protocol.ProtocolMultiQueue | protocol.ProtocolLogFile | protocol.ProtocolReplyAck |
 		protocol.ProtocolBackendChannel | protocol.ProtocolConfig | protocol.ProtocolInflightFile
 
-	maxConfigSize = 256
-	// physicalBlockExponent is the base-2 logarithm of sectorsPerBlock.
-	physicalBlockExponent = 3
-	sectorsPerBlock       = base.BlockSize / virtio.SectorSize
+	maxConfigSize   = 256
+	sectorsPerBlock = base.BlockSize / virtio.SectorSize
 
 	// unreportedSize differs from every size.
 	unreportedSize = -1
@@ -38,6 +38,8 @@ func (s *Session) getOfferedFeatures() uint64 {
 	return offeredFeatures
 }
 
+func (s *Session) getSectorSize() uint32 { return cmp.Or(s.options.SectorSize, virtio.SectorSize) }
+
 // readConfig returns a part of the configuration space. Fields that this device lacks read as zeros.
 func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
 	if s.options.IsSizeUnknown {
@@ -46,11 +48,12 @@ func (s *Session) readConfig(header protocol.ConfigHeader) ([]byte, error) {
 	if header.Offset > maxConfigSize || header.Size > maxConfigSize-header.Offset {
 		return nil, fmt.Errorf("%d bytes at offset %d exceed the configuration space of %d bytes", header.Size, header.Offset, maxConfigSize)
 	}
-	size := s.reportSize()
+	size, sectorSize := s.reportSize(), s.getSectorSize()
+	minIOBlocks := uint16(base.BlockSize / sectorSize)
 	space := protocol.NewMessage(protocol.GetConfig, 0, virtio.BlockConfig{
 		CapacitySectors: uint64(size) / virtio.SectorSize,
 		MaxSegmentBytes: maxSegmentBytes, MaxSegmentCount: maxSegmentCount,
-		BlockBytes: virtio.SectorSize, PhysicalBlockExponent: physicalBlockExponent, MinIOBlocks: sectorsPerBlock,
+		BlockBytes: sectorSize, PhysicalBlockExponent: uint8(bits.TrailingZeros16(minIOBlocks)), MinIOBlocks: minIOBlocks,
 		Writeback: 1, QueueCount: maxQueueCount,
 		MaxDiscardSectors: maxRangeSectors, MaxDiscardRangeCount: 1, DiscardSectorAlignment: sectorsPerBlock,
 		MaxZeroSectors: maxRangeSectors, MaxZeroRangeCount: 1,
@@ -72,7 +75,7 @@ func (s *Session) reportSize() int64 {
 	if s.announceSize(); s.channel == nil {
 		return s.properties.Size
 	}
-	return s.properties.Size + virtio.SectorSize
+	return s.properties.Size + int64(s.getSectorSize())
 }
 
 func (s *Session) replaceChannel(channel *net.UnixConn) {

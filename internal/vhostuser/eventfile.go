@@ -3,10 +3,10 @@ package vhostuser
 import (
 	"fmt"
 	"os"
-	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/eventloop"
 )
 
 // eventFile is a non-blocking eventfd, or noEventFile.
@@ -31,12 +31,9 @@ func newEventFile(file int) (eventFile, error) {
 	return eventFile(duplicate), os.NewSyscallError("fcntl", err)
 }
 
-// signal makes a raw system call, for the reason that package rawsocket gives.
-// It can fail only if the counter is full, and then the reader has a signal already.
 func (file eventFile) signal() {
 	if file != noEventFile {
-		increment := uint64(1)
-		_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(file), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+		eventloop.Signal(int(file))
 	}
 }
 

@@ -109,7 +109,7 @@ func TestUnavailablePageStopsOnlyItsQueue(t *testing.T) {
 			g.connect()
 			g.configureRing()
 			g.session.mutex.Lock()
-			g.session.memory[0].hasHugePages = true
+			g.session.memory[0].mayFault = true
 			page := g.session.memory[0].bytes[address:][:4096]
 			g.session.mutex.Unlock()
 			g.enableRing()

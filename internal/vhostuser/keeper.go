@@ -10,14 +10,14 @@ import (
 )
 
 // Keeper passes a connection whose rings are stopped, or stopping, to the next process if this one ends.
-// The front end repeats all its settings before it starts a ring, so a new Session can continue from there.
+// The front end repeats all its settings but its memory slots before it starts a ring, so a new Session can continue from there.
 //
 // It also passes running rings, if Session.mustKeepRings holds. The front end does not notice that, so the Keeper gets their settings.
 //
 // A message that may wait for the cluster stays unread meanwhile, so that the next process can answer it.
 type Keeper interface {
 	// Hold keeps the connection. channel is its back-end channel, or nil. It also precedes NewSession.
-	// settings is nil unless rings run. The caller still owns its files.
+	// settings has only the memory slots unless rings run. The caller still owns its files.
 	Hold(channel *net.UnixConn, settings []protocol.Message)
 	// Release precedes the reading of a message, to which another process could not reply.
 	Release()
@@ -59,10 +59,14 @@ func (s *Session) retainMapping(message *protocol.Message) {
 	}
 }
 
-// listSettings returns the messages that put a new Session into the state of s, if it must keep its rings.
+// listSettings returns the messages that put a new Session into the state of s, or only its memory slots unless it must keep its rings.
 func (s *Session) listSettings() (settings []protocol.Message) {
+	var slots []protocol.Message
+	for _, slot := range s.slots {
+		slots = append(slots, slot.message)
+	}
 	if !s.mustKeepRings() {
-		return nil
+		return slots
 	}
 	addMessage := func(request protocol.Request, payload any, files ...int) {
 		message := protocol.NewMessage(request, 0, payload)
@@ -76,6 +80,7 @@ func (s *Session) listSettings() (settings []protocol.Message) {
 			settings = append(settings, message)
 		}
 	}
+	settings = append(settings, slots...)
 	for _, r := range s.rings {
 		index := uint32(r.index)
 		addMessage(protocol.SetRingSize, protocol.RingState{Index: index, Value: uint32(r.size)})
@@ -93,6 +98,11 @@ func (s *Session) listSettings() (settings []protocol.Message) {
 		}
 	}
 	return settings
+}
+
+// HasRunningRings reports whether the settings that a Keeper has got describe more than memory.
+func HasRunningRings(settings []protocol.Message) bool {
+	return len(settings) > 0 && settings[0].Request == setUnchangedFingerprint
 }
 
 // applySettings continues the rings of Options.Settings.

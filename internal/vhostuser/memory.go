@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -19,19 +20,43 @@ const maxMappingSize = 8 << 40
 
 // mapping is a shared mapping of a part of a front end's file.
 type mapping struct {
-	bytes        []byte
-	pages        []byte // The whole pages that contain bytes.
-	hasHugePages bool
+	bytes []byte
+	pages []byte // The whole pages that contain bytes.
+	// mayFault means that an access can raise SIGBUS, because the file has huge pages or can shrink.
+	mayFault bool
 }
 
-// mapFile refuses a file that could shrink, because an access beyond its end raises SIGBUS.
-func mapFile(file int, offset, size uint64) (mapping, error) {
+func isSealed(file int) bool {
 	seals, err := unix.FcntlInt(uintptr(file), unix.F_GET_SEALS, 0)
-	if err != nil || seals&unix.F_SEAL_SHRINK == 0 {
-		return mapping{}, errUnsealed
+	return err == nil && seals&unix.F_SEAL_SHRINK != 0
+}
+
+// FileKind is the kind of a memory region's file.
+type FileKind uint8
+
+const (
+	// FileOrdinary is any file but a memfd.
+	FileOrdinary FileKind = iota
+	// FileUnsealedMemfd can shrink.
+	FileUnsealedMemfd
+	// FileSealedMemfd cannot shrink.
+	FileSealedMemfd
+)
+
+func classifyFile(file int) FileKind {
+	if isSealed(file) {
+		return FileSealedMemfd
 	}
+	if path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", file)); strings.HasPrefix(path, "/memfd:") {
+		return FileUnsealedMemfd
+	}
+	return FileOrdinary
+}
+
+func mapFile(file int, offset, size uint64) (mapping, error) {
+	mayShrink := !isSealed(file) // A seal that follows the size would not prove it.
 	var status unix.Stat_t
-	err = unix.Fstat(file, &status)
+	err := unix.Fstat(file, &status)
 	if err != nil {
 		return mapping{}, os.NewSyscallError("fstat", err)
 	}
@@ -43,7 +68,10 @@ func mapFile(file int, offset, size uint64) (mapping, error) {
 	if err != nil {
 		return mapping{}, os.NewSyscallError("fstatfs", err)
 	}
-	pageSize := uint64(max(int(status.Blksize), os.Getpagesize())) // That of huge pages, if the file has them.
+	pageSize, hasHugePages := uint64(os.Getpagesize()), fileSystem.Type == unix.HUGETLBFS_MAGIC
+	if hasHugePages {
+		pageSize = uint64(status.Blksize)
+	}
 	padding := offset % pageSize
 	length := (padding + size + pageSize - 1) / pageSize * pageSize
 	pages, err := unix.Mmap(file, int64(offset-padding), int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_NORESERVE)
@@ -51,16 +79,19 @@ func mapFile(file int, offset, size uint64) (mapping, error) {
 		return mapping{}, os.NewSyscallError("mmap", err)
 	}
 	_ = unix.Madvise(pages, unix.MADV_DONTDUMP) // It only keeps guests' memory out of a core file.
-	return mapping{pages[padding : padding+size : padding+size], pages, fileSystem.Type == unix.HUGETLBFS_MAGIC}, nil
+	return mapping{pages[padding : padding+size : padding+size], pages, hasHugePages || mayShrink}, nil
 }
 
-// mapWords is mapFile for a file that is accessed in aligned 64-bit words.
+// mapWords is mapFile for a file that is accessed in aligned 64-bit words, and not under catchFault.
 func mapWords(file int, offset, size uint64) (mapping, error) {
 	if offset%8 != 0 || size%8 != 0 {
 		return mapping{}, fmt.Errorf("offset %d and size %d must be multiples of 8", offset, size)
 	}
+	if !isSealed(file) {
+		return mapping{}, errUnsealed
+	}
 	mapped, err := mapFile(file, offset, size)
-	if mapped.hasHugePages {
+	if mapped.mayFault {
 		mapped.unmap()
 		return mapping{}, errors.New("its file has huge pages, which only guest memory may have")
 	}
@@ -87,23 +118,29 @@ type region struct {
 // guestMemory is the guest's physical memory.
 type guestMemory []region
 
-func mapGuestMemory(descriptions []protocol.MemoryRegion, files []int) (memory guestMemory, err error) {
-	var totalSize uint64
-	for index, description := range descriptions {
-		totalSize += description.Size
-		var mapped mapping
-		if totalSize > maxMappingSize || description.Size > math.MaxUint64-max(uint64(description.GuestAddress), description.FrontendAddress) {
-			err = fmt.Errorf("its size of %d bytes is too large", description.Size)
-		} else {
-			mapped, err = mapFile(files[index], description.FileOffset, description.Size)
-		}
-		if err != nil {
-			memory.unmap()
-			return nil, fmt.Errorf("guest memory at %#x: %w", description.GuestAddress, err)
-		}
-		memory = append(memory, region{description, mapped})
+// addRegion calls checkSharing, unless it is nil. No queue may use memory meanwhile.
+func (memory *guestMemory) addRegion(description protocol.MemoryRegion, file int, checkSharing func(uint64, FileKind) error) (err error) {
+	remainingSize := uint64(maxMappingSize)
+	for _, r := range *memory {
+		remainingSize -= r.Size
 	}
-	return memory, nil
+	switch {
+	case len(*memory) >= maxRegionCount:
+		err = fmt.Errorf("it exceeds the limit of %d regions", maxRegionCount)
+	case description.Size > min(remainingSize, math.MaxUint64-max(uint64(description.GuestAddress), description.FrontendAddress)):
+		err = fmt.Errorf("its size of %d bytes is too large", description.Size)
+	case checkSharing != nil:
+		err = checkSharing(description.FrontendAddress, classifyFile(file))
+	}
+	var mapped mapping
+	if err == nil {
+		mapped, err = mapFile(file, description.FileOffset, description.Size)
+	}
+	if err != nil {
+		return fmt.Errorf("guest memory at %#x: %w", description.GuestAddress, err)
+	}
+	*memory = append(*memory, region{description, mapped})
+	return nil
 }
 
 func (memory guestMemory) unmap() {

@@ -56,7 +56,9 @@ func (s *Session) applyMessage(ctx context.Context, message *protocol.Message) (
 	case protocol.GetFeatures:
 		return newReply(message, s.getOfferedFeatures()), nil
 	case protocol.GetProtocolFeatures:
-		return newReply(message, offeredProtocolFeatures), nil
+		return newReply(message, s.getOfferedProtocolFeatures()), nil
+	case protocol.GetMaxMemorySlots:
+		return newReply(message, uint64(maxRegionCount)), nil
 	case protocol.GetQueueCount:
 		return newReply(message, uint64(maxQueueCount)), nil
 	case protocol.GetConfig:
@@ -73,6 +75,10 @@ func (s *Session) applyMessage(ctx context.Context, message *protocol.Message) (
 		s.hasLogGap = s.hasLogGap && s.isLogging()
 	case protocol.SetMemoryTable:
 		err = s.setMemory(ctx, message)
+	case protocol.AddMemoryRegion:
+		err = s.addMemoryRegion(ctx, message)
+	case protocol.RemoveMemoryRegion:
+		err = s.removeMemoryRegion(ctx, message)
 	case protocol.SetInflightFile:
 		err = s.setInflightBuffer(ctx, message)
 	case protocol.SetBackendChannel:
@@ -152,7 +158,11 @@ func (s *Session) setMemory(ctx context.Context, message *protocol.Message) erro
 		return err
 	}
 	s.memory.unmap()
-	s.memory, err = mapGuestMemory(regions, message.Files)
+	s.closeSlots()
+	s.memory, s.hasMemoryTable = nil, true
+	for index := 0; index < len(regions) && err == nil; index++ {
+		err = s.memory.addRegion(regions[index], message.Files[index], s.options.CheckSharing)
+	}
 	return err
 }
 

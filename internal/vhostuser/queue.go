@@ -3,11 +3,13 @@ package vhostuser
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"github.com/fencefs/fencefs/internal/eventloop"
 	"github.com/fencefs/fencefs/internal/virtio"
 )
@@ -33,16 +35,20 @@ type queueSettings struct {
 // which the device completes a request also publishes it.
 type queue struct {
 	// Constant.
-	backend      Backend
-	memory       guestMemory
-	ring         virtio.Ring
-	inflight     inflightTable
-	watch        *eventloop.Watch
-	budget       *transferBudget
-	hasHugePages bool
-	isUntracked  bool // inflight is private, so only in-order completion survives a reconnection.
-	wasOrdered   bool // No request that follows a recovered one has completed before the start.
-	reportFault  func(error)
+	backend           Backend
+	memory            guestMemory
+	ring              virtio.Ring
+	inflight          inflightTable
+	watch             *eventloop.Watch
+	budget            *transferBudget
+	mayFault          bool
+	isUntracked       bool // inflight is private, so only in-order completion survives a reconnection.
+	wasOrdered        bool // No request that follows a recovered one has completed before the start.
+	reportFault       func(error)
+	backendWorkingSet cpucache.Set
+	// submitMutex is shared by a session's queues, and taken without mutex. Otherwise one queue's goroutine
+	// completes the writes of another, which is no longer corked and so publishes each by itself.
+	submitMutex *sync.Mutex
 	// hasNewRequest is set once the available index differs from initialAvailableEnd, its value at the start.
 	hasNewRequest        *atomic.Bool
 	initialAvailableEnd  uint16
@@ -108,13 +114,19 @@ func (q *queue) start(kick eventFile) error {
 	q.drained = make(chan struct{})
 	q.mutex.Lock() // handleKick uses q.watch.
 	defer q.mutex.Unlock()
-	q.watch, err = eventloop.NewWatch(int(kick), q.handleKick)
+	q.watch, err = eventloop.NewWatch(int(kick), q.handleKick, q.listWorkingSet())
 	if err != nil {
 		return err
 	}
 	q.call.signal() // The previous back end may have been killed between a publication and its signal.
 	q.watch.Trigger()
 	return nil
+}
+
+// listWorkingSet returns what every call of handleKick accesses, whatever the request.
+func (q *queue) listWorkingSet() cpucache.Set {
+	return slices.Concat(cpucache.ListLines(q), q.ring.ListWorkingSet(), cpucache.ListLines(q.inflight.header), cpucache.ListLines(q.hasNewRequest),
+		cpucache.ListLines(q.budget), cpucache.ListLines(&q.isPending[0]), cpucache.ListLines(&q.memory[0]), q.backendWorkingSet)
 }
 
 // handleKick never reads the eventfd, because the loop is edge-triggered.
@@ -133,7 +145,7 @@ func (q *queue) serveRing() {
 	}
 	isIdle := q.requestKick()
 	if !isIdle {
-		q.budget.triggerWithCapacity(q.watch, q.hasHugePages)
+		q.budget.triggerWithCapacity(q.watch, q.mayFault)
 	}
 }
 
@@ -154,6 +166,10 @@ func (q *queue) requestKick() (isIdle bool) {
 
 // serveBatch submits the ring's next requests. It releases the mutex meanwhile.
 func (q *queue) serveBatch() {
+	if last := len(q.free) - 1; last >= 0 {
+		cpucache.PrefetchObject(q.free[last])
+		cpucache.PrefetchSlice(q.batch[:min(1, cap(q.batch))])
+	}
 	q.batch = q.batch[:0]
 	err := q.takeRequests()
 	if err != nil {
@@ -165,7 +181,9 @@ func (q *queue) serveBatch() {
 		q.budget.activeBytes.Add(q.batchTransferBytes)
 		q.isCorked = true
 		q.mutex.Unlock()
+		q.submitMutex.Lock()
 		q.backend.Submit(q.batch)
+		q.submitMutex.Unlock()
 		q.mutex.Lock()
 		q.isCorked = false
 	}
@@ -184,7 +202,7 @@ func (q *queue) takeRequests() error {
 	for range maxBatchSize {
 		var next inflightRequest
 		switch {
-		case q.batchBytes >= maxBatchBytes, !q.budget.hasCapacity(q.batchTransferBytes, q.hasHugePages):
+		case q.batchBytes >= maxBatchBytes, !q.budget.hasCapacity(q.batchTransferBytes, q.mayFault):
 			return nil
 		case len(q.retried) > 0:
 			q.addToBatch(q.retried[0])
@@ -225,7 +243,7 @@ func (q *queue) takeRequest(next inflightRequest) error {
 		r, q.free = q.free[last], q.free[:last]
 	} else {
 		r = &request{queue: q}
-		r.operation.Completer = r
+		r.operation.Completer, r.chain.buffers, r.chain.writableRanges = r, r.firstBuffers[:0], r.firstRanges[:0]
 	}
 	err := r.chain.load(q.memory, q.ring.Descriptors, next.head)
 	if err == nil && q.isPending[next.head] {
@@ -250,7 +268,7 @@ func (q *queue) takeRequest(next inflightRequest) error {
 }
 
 func (q *queue) addToBatch(r *request) {
-	if q.hasHugePages && r.getTransferBytes() > 0 {
+	if q.mayFault && r.getTransferBytes() > 0 {
 		r.acquireBounceBuffer()
 	}
 	q.batch = append(q.batch, &r.operation)

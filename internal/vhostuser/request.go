@@ -38,6 +38,9 @@ type request struct {
 	status           virtio.BlockStatus
 	// isFinished means that status is final.
 	isFinished bool
+	// The slices of chain start here, which saves a small request two cache misses.
+	firstBuffers [3][]byte
+	firstRanges  [2]guestRange
 }
 
 // Complete implements block.Completer.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 	"github.com/fencefs/fencefs/internal/virtio"
 )
@@ -26,7 +27,7 @@ const (
 )
 
 var (
-	errUnsealed     = errors.New("its file is not sealed against shrinking; give QEMU a memory-backend-memfd with share=on")
+	errUnsealed     = errors.New("its file is not sealed against shrinking")
 	errHeadInFlight = errors.New("that descriptor is already in flight")
 )
 
@@ -64,6 +65,16 @@ type Backend interface {
 type Options struct {
 	// Serial is the disk's serial number, of which the first 20 bytes count.
 	Serial string
+	// SectorSize is the disk's logical block size. 0 means virtio.SectorSize.
+	SectorSize uint32
+	// SuspendLimits, unless nil, makes the Backend delay no request while a ring stops.
+	SuspendLimits func() (resume func())
+	// WorkingSet is the memory that Backend.Submit accesses, whatever the request. It may be nil.
+	WorkingSet cpucache.Set
+	// HasMemorySlots offers protocol.ProtocolMemorySlots.
+	HasMemorySlots bool
+	// CheckSharing, unless nil, can refuse the memory region at that address of the front end.
+	CheckSharing func(frontendAddress uint64, kind FileKind) error
 	// Keeper may be nil.
 	Keeper Keeper
 	// Channel is the back-end channel of a connection that a Keeper has held, or nil.
@@ -90,6 +101,7 @@ type Session struct {
 
 	hasNewRequest atomic.Bool
 	budget        transferBudget
+	submitMutex   sync.Mutex
 
 	mutex      sync.Mutex // Held while a message is handled, which may wait for the device.
 	properties block.Properties
@@ -109,6 +121,8 @@ type Session struct {
 	heldFingerprint Fingerprint
 	// mappingMessages has the last message of each of mappingRequests, with its files.
 	mappingMessages [len(mappingRequests)]protocol.Message
+	slots           []memorySlot
+	hasMemoryTable  bool
 	// reportedSize is the size that the front end has read, or has been told to read, since the rings started, or unreportedSize.
 	reportedSize int64
 	// mustForceResize holds from Options.MayHaveOutdatedGuestSize until the front end has read a size under running rings.
@@ -171,6 +185,7 @@ func (s *Session) close(ctx context.Context) {
 	for index := range s.mappingMessages {
 		s.mappingMessages[index].CloseFiles()
 	}
+	s.closeSlots()
 	state := RingState{Fingerprint: s.getUnchangedFingerprintLocked()}
 	err := s.stopQueues(ctx)
 	if s.isStarted {
@@ -295,6 +310,8 @@ func (s *Session) runQueue(r *ring) error {
 		return nil
 	case s.isLogging() && s.log.bytes == nil:
 		return nil // SetLogBase starts it.
+	case s.isWaitingForMemory(r):
+		return nil
 	case !s.isStarted:
 		err := s.backend.HandleStart(s.getRingState().Fingerprint)
 		if err != nil {
@@ -311,8 +328,8 @@ func (s *Session) runQueue(r *ring) error {
 		failure.signal()
 	}
 	q := &queue{
-		backend: s.backend, memory: s.memory, hasHugePages: s.memory.hasHugePages(), budget: &s.budget,
-		reportFault: reportFault, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r),
+		backend: s.backend, memory: s.memory, mayFault: s.memory.mayFault(), budget: &s.budget, submitMutex: &s.submitMutex,
+		reportFault: reportFault, backendWorkingSet: s.options.WorkingSet, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r),
 		wasOrdered: s.options.Settings != nil && s.options.WereRingsOrdered,
 	}
 	if r.index < s.inflight.queueCount {
@@ -341,6 +358,10 @@ func (s *Session) stopQueue(ctx context.Context, r *ring) error {
 		return nil
 	}
 	r.queue.beginStop(true)
+	if suspend := s.options.SuspendLimits; suspend != nil {
+		resume := suspend()
+		defer resume()
+	}
 	err := r.queue.waitUntilStopped(ctx)
 	if err != nil {
 		return err

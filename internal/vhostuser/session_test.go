@@ -159,9 +159,9 @@ func TestMalformedMessageEndsOnlyItsConnection(t *testing.T) {
 	short, _ := createMemoryFile(t, regionSize, true)
 	area := protocol.InflightArea{QueueCount: 1, QueueSize: 8}
 	for expected, message := range map[string]protocol.Message{
-		"guest memory at 0x0: its file is not sealed": newMemoryTable(unsealed),
-		"dirty log: its file is not sealed":           newFileMessage(protocol.SetLogBase, []int{unsealed}, protocol.LogArea{Size: 8}),
-		"inflight buffer: its file is not sealed":     newFileMessage(protocol.SetInflightFile, []int{unsealed}, area),
+		"no region of 1 bytes":                    newFileMessage(protocol.RemoveMemoryRegion, nil, protocol.SingleMemoryRegion{Region: protocol.MemoryRegion{Size: 1}}),
+		"dirty log: its file is not sealed":       newFileMessage(protocol.SetLogBase, []int{unsealed}, protocol.LogArea{Size: 8}),
+		"inflight buffer: its file is not sealed": newFileMessage(protocol.SetInflightFile, []int{unsealed}, area),
 		"cannot map":          newMemoryTable(short),
 		"multiples of 8":      newFileMessage(protocol.SetLogBase, []int{short}, protocol.LogArea{Size: 8, FileOffset: 1}),
 		"3 regions and 0":     newFileMessage(protocol.SetMemoryTable, nil, protocol.MemoryTableHeader{RegionCount: 3}),

@@ -5,6 +5,7 @@ package virtio
 import (
 	"encoding/binary"
 	"fmt"
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
@@ -144,6 +145,15 @@ func NewRing(queueSize uint16, descriptors, available, used []byte) (Ring, error
 		available:      available[:availableBytes],
 		used:           used[:usedBytes],
 	}, nil
+}
+
+// ListWorkingSet returns the cache lines of the indices and of the first descriptors.
+func (ring *Ring) ListWorkingSet() cpucache.Set {
+	set := cpucache.ListLines(&ring.Descriptors[0])
+	for _, field := range []SharedUint16{ring.AvailableIndex, ring.UsedEvent, ring.UsedIndex, ring.AvailableEvent} {
+		set = append(set, cpucache.ListLines(field.word)...)
+	}
+	return set
 }
 
 func (ring *Ring) getAvailableElement(index uint16) []byte {

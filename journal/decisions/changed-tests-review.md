@@ -67,3 +67,24 @@ One change was rejected and reverted (8752c6f): it kept the archive off the full
 - `internal/unit` sets `switchover_timeout` to 1 ns, so it never exercises a switchover.
 - `repair_from_old_disk_reverts_saved_write` and `stream_reset_destroys_intact_copy` select their damaged sector among those that are half full, instead of 7/8.
   The check did not run them against the code before their fixes.
+
+## The changes after d11f8d1
+
+A model tester that wrote none of them read each change that its author had reported.
+
+| Test or change | Verdict |
+|---|---|
+| `TestSilentUnitBlocksOnlyItsFiles`, `TestFencesDoNotAccumulateOnASilentUnit` (d430f2a) | Too weak. Any lost session passed as a fence, and nothing showed that the key could not return. Now the host logs in again, and its login or its registration must be refused |
+| `RestoreServers` names the targets of rebuilds as lost (0016f00, 7b621b2) | Too weak. It also named a slot that healing had once filled and that was only catching up, which hid any needless refusal. Now only one without a first complete copy. It still names every free slot; scripted restores show that none needs the flag |
+| `TestRestoreNamesAnUnfinishedResynchronization` without the archive (d30613e) | Too weak: nothing covered the default. A second test has the archive, and requires one of the two refusals. Pinning the log engine is sound, since a ring's catch-up ends at once |
+| The coordinator's fixture has a `DownTimeout`; `replaceLeader` waits for the data sessions (258c2af) | Sound. The first keeps its purpose, and the second adds an assertion |
+| `TestRestoreEndsTheWaitForTheWriters`: replaced (d30613e) | Stricter. It asserted the bug. The unit must now wait, and serve after each of four remedies |
+| Three tests acknowledge a removed replica (4191fc2) | Sound, and one also requires the warning. The seeds draw other operations, and lose none |
+| Tests of `init` read a copy of the former example (f8af07d) | Sound. Only its comment differs |
+| `TestReturnOfALayoutLogsItsStamp` (49d651f) | Sound. That warning needs a refuting stamp; a mere wait has another. The data is still compared |
+| The scenario of rule 6b; the ring's stored sample (ff7eb5e) | Stricter: it verifies two changes, and two other rules keep the former scenario. No release has the sample's former format |
+| `isRevokedDestination` compares a prefix (0016f00) | Sound. It now excuses what it was meant to, with the same image and time |
+| `TestLoginExposesAnOldDiskWithoutARestart` rejects writes on the old disk (c0c2965) | Sound for its subject. It avoids a race of the product, which is a known issue |
+| The ring's log wraps sooner in `internal/unit` (8700f66) | Sound, with more wraps. Those tests no longer reach the default size of the log |
+| The ring as the default (ed7ada5, 3804e61) | Sound. The upgrade tests accept exactly one warning, and only while it is true. The log must still shrink |
+| `old_replica_restore_cannot_be_repeated --earlier-backup` (b1796b5) | Sound. A refused export must have the remedy, which must succeed, and zeros are still required |

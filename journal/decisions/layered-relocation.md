@@ -21,6 +21,15 @@ The batch is 32 MiB divided by the number of layers, and at least 1 MiB.
 A clone without snapshots is flattened to plain extents, on any unit, and the usual cleanup drops its head.
 An in-place conversion needed no code: the mirror's bounds already include the layer area.
 
+## A destination that both joins and leaves
+
+A relocation that is abandoned before its destination has the rows puts that unit in both lists of the `LayerTransfer`. At first such a unit joined and then left, so that each row to delete had its parent.
+That could not be repeated. In seed 703006 of `TestSnapshotSeeds`, a slow disk ended the session between the deletion of a row and its erasure. Each retry then set that row live, which the unit refuses with 80h/01h.
+No data was at risk, since no extent is read through those handles. But the image could never again be snapshotted, rolled back or relocated.
+
+Now such a unit only leaves, and a row is deleted with the parent that the unit has stored. The second part is for a head that had a handle there before its ancestors got theirs.
+Joining with deleted rows was rejected from the code: a unit refuses a new row under a deleted parent that still has pages. `TestAbandonedTransferErasesAnySubsetOfItsRows` has a case for each part.
+
 ## Tests
 
 They run on real units, and compare the bytes of every image and snapshot.

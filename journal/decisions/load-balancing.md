@@ -46,4 +46,4 @@ These are inferences from the samples; we tested none by itself.
 - The capped unit was close to half of the mean load, where the planner stops.
 
 A real image makes a move far more costly than these of 16-36 MiB: 40 GiB take many minutes, and the guest stalls for half of that time.
-A cluster with steady machines and a lasting imbalance might still gain. We had none, and `image relocate` covers that case.
+A cluster with steady machines and a lasting imbalance might still gain. We had none, and [`unit rebalance`](rebalance.md) now covers that case.

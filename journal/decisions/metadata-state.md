@@ -47,7 +47,7 @@ have unwritten 4 KiB extents, which cost the servers the same as large ones. The
 | `check` | | 15.5 s |
 
 A third run, at commit 46b35ea on 16 cores of a 32-core EPYC with everything on its ext4 disk, added the takeover of the aged image from a
-silent host: 2.05, 2.05 and 2.02 s, of which 2 s is the recall timeout. Its other figures are in [performance.md](../../docs/performance.md#scale).
+silent host: 2.05, 2.05 and 2.02 s, of which 2 s is the recall timeout. Its other figures are in [performance.md](../earlier-figures.md#scale).
 
 ## What went wrong
 

@@ -75,7 +75,7 @@ The tests are in `test/agent/mirror_kinds_test.go`.
 ## Asking the source
 
 The first design still erased a guest's only disk if that was shared, let sparse and compressed qcow2 jobs take the image, and refused a real guest whose source stayed for 5 s.
-The tester had set the source's flush aside, because a guest's flush looks the same. That was the wrong direction: a flush proves no stop, but its absence proves that there was none.
+The model tester had set the source's flush aside, because a guest's flush looks the same. That was the wrong direction: a flush proves no stop, but its absence proves that there was none.
 
 So the destination samples the source's request counts, which the metrics already kept, at its open, at each read of a qcow2 header, and before its first modification. `blockjob.Watch` has the three proofs.
 No format matters to the first, and none can refuse a migrated guest. That rests on `vm_stop_force_state`, which flushes even a paused guest's disks in QEMU 7.2 and in its current source, and on the NBD driver, which sends that flush even with `cache.no-flush`.
@@ -151,3 +151,12 @@ It does not help a source that has flushed and then stays idle: that job's alloc
 
 A model tester then tried ordinary migrations. A guest that keeps zeroing the start of its raw or qcow2 disk survived 10 of 10 migrations under libvirt, and a restart of the source's agent around the activation records no write.
 A read of a stopped source still makes a first write of 64 KiB wait for that source's end.
+
+## A query of holes overtook the first read
+
+`TestLibvirtCannotCopyStorageIntoTheSameImage` failed once in five runs on a busy machine: the job took the image. QEMU sends the read of the first chunk and the next query of holes
+together, and the NBD server started the query's goroutine before it submitted the batch with the read, so `ReadOrder` had nothing to wait for. The zeroing of a hole then reached the
+destination first, and passed if the guest had just flushed. That ended the inspection, so the job's copy could replace a later write of the guest.
+
+The server now submits its batch before it starts a query. With 60 ms of delay injected before that read, the job passed in 7 of 24 runs without the change, and in none of 24 with it.
+Making every large first write wait once the source has read its first chunk would also cover it, but would delay or refuse more real guests.

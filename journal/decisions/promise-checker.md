@@ -166,7 +166,7 @@ None had a violation or an unexpected error. Until d7a491a, each local run had a
 **Problem.** The runs above passed on a release in which a restarted guest could read a stale view, and a tool could end a running guest. The workloads never
 did those things: a successor wrote before it read, and nobody opened an image beside its owner. No run had a flipped bit, a full disk or a lost packet.
 
-**An independent check.** An engineer who wrote none of the fixes listed the promises of the brief and the manual, and wrote a black-box client and checker in Python,
+**An independent check.** A model tester that wrote none of the fixes listed the promises of the requirements and the manual, and wrote a black-box client and checker in Python,
 outside this repository. Each node has a network namespace, and its data on ext4. Eight guests use NBD, three of them through a real QEMU with raw or qcow2 disks. Every
 request is logged with its start and end, and every sector of every read is checked. Its 15 scenarios cover tools, readers and second starts beside a guest; migrations,
 also failed ones; takeovers that read first; kills, pauses, nftables cuts and packet loss; old, empty and corrupt disks; a reverted server; full pools and file systems;
@@ -235,3 +235,18 @@ The Curlew runs offer 1.5 M writes/s, which one machine carries only in the firs
 
 On earlier commits, a single fault of one replica of an in-sync pair paused I/O for at most 2.1 s in 48 local runs, and for at most 2.2 s on separate
 machines, where a destroyed primary cost 1.2 s. Overlapping faults can block I/O for as long as they deny a quorum or an in-sync replica.
+
+## The long runs of release 0.3.0
+
+These ran on release 0.3.0, on one 32-core VM, and none lost a saved write or returned wrong data.
+
+| Runs | Seeds | Verified sectors, millions | Failures |
+|---|---|--:|---|
+| `host-death-in-storm`, `host-pause-with-queued-writes` and `crash-before-commit`, unchanged, on tmpfs | The presets' | 363 | None |
+| `shared-blocks-agent-kills.json` over vhost-user-blk with mirrors and `--random-faults 2`: 25 runs, 13 at a time | 170001-170025 | 19 | None |
+| `random-faults` and six workloads of `test/faults/testdata` with `--random-faults 2`, on ext4: 16 runs of 240 s at once, over the Go client and NBD, mirrored and not, and vhost-user-blk | 180001-180016 | 184 | In 4, `unit add-replica` was refused, which 0.4.0 fixes |
+| A black-box NBD checker that a model tester wrote separately, with a network namespace and a faulty disk per node: 11 configurations of 240 s, with 1,294 faults | 401-411 | 417 | None. During a single cut link or hung disk, the longest request took 15.4 s |
+| `test/reproductions/testdata/upgrade_matrix.py`: upgrades from 0.1.0, 0.2.0 and 0.3.0~pre1 under load, after crashes and rolling, then a restore of the old backup; 21 cases | | | None |
+| `test/simulation` | 100,000 from 1 | | None |
+
+Overlapping faults can block I/O for as long as they deny a quorum or an in-sync replica. In the runs with random faults, which overloaded the machine, the longest sync took 70 s.

@@ -67,7 +67,7 @@ Under a closed loop that saturated one pair with 256 MiB of hot data, a killed s
 ## Structure
 
 `mirror` keeps roles, barriers, repairs and scrubs, behind which `protocol` has two implementations. `mirror/stream` has the frames and the outbox, and `mirror/records` the catch-up.
-A record needs nothing but its own message, so receiving, decrypting and applying can become stages. They still share one goroutine, and no speed work has been done.
+A record needs nothing but its own message, so receiving, decrypting and applying can become stages. [Later](pair-cpu.md) they did.
 
 ## Tests
 

@@ -41,6 +41,22 @@ may fail or be withheld, so the record has a bitmap. That bitmap also lets `Allo
 
 The costs are 56 bytes of memory per MiB, twice the table's writes, and frames of 83 entries instead of 100. The correction of single bits in an entry is gone; the second copy replaces it.
 
+### Several damaged blocks and a stale mirror
+
+One digest covers the whole region, so a few damaged blocks made every lost entry unknown. An unknown entry counted as changed, and the catch-up then invalidated the secondary's intact copies.
+A search over the secondary's checksums found only few damaged blocks, and nothing once a write had replaced the digest.
+
+| Option | Verdict |
+|---|---|
+| A digest that a write updates instead of replacing it | It needs the old checksum, which is what is lost |
+| An erasure code over the checksums | It corrects a fixed count, and one run of bad sectors exceeds any |
+| A third table while the pair is degraded | The same case with one more damaged copy |
+| **The record says which blocks have changed since the mirror had everything, with a digest of those** | Chosen. The others never count as changed, so the secondary keeps them, and the changed ones are proven without them |
+
+Any value of the mirrored sequence is sound, because the record only claims that the other blocks have no higher number. The replicas exchange it five times a second while it rises, and the checkpoint keeps it.
+The record grew from 60 to 112 bytes, which doubles the directory, its memory and the checkpoint's roots. The sweep writes at most one more directory page for 64 table pages; the time was not measured.
+What remains are the blocks of the last 0.2 s, and a secondary on an old disk. Only the search covers those.
+
 ## Read errors
 
 The log engine gives up a table sector after 0.6 s. The ring has no reason to hurry while it has free slots, so it retries until writes need the space.

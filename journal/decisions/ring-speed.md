@@ -260,3 +260,89 @@ A third VM ran the ring first, unchanged, with `unit_space_ratio=5.3`, so that i
 
 It destaged 16% of the writes, in 42,000 write requests a second, and no writer waited for it. The size, the order, the VM and one fio run instead of three all differ from VM 8, so this does not say which of them matters.
 No slow state came in some 140 GB of writes, so the bytes written do not cause it by themselves.
+
+## The log takes nearly all free space
+
+Six more alternating rounds separated the causes of the last two sections: the p99 was 7-14 s at a ratio of 3.17 and 10-130 ms at 5.3, in either order. The space limit was the cause.
+
+This disk serves one request at a time, so its time is a sum: about 1.8 µs for each block written, 1.5 for each block read, and 5-7 for each request. At 94,000 writes/s on two replicas a write may take 5.3 µs.
+The append takes 1.8 of them. A survivor at the tail takes 12-15, so the survivors' share decides, and that falls in inverse proportion to the length of the log.
+
+Requests and blocks for each write, counted by a temporary wrapper of the device, with a log of 2.1 times the working set (`FlushLatency -units 1 -working-set-mib 400 -space-ratio 3.3 -rate 30000`, whose 8 writes now go to one guest's range):
+
+| Relocations of a block | Read requests | Blocks read | Blocks appended, without headers | Writes at home | Disk time by the model, µs |
+|--:|--:|--:|--:|--:|--:|
+| None | 0.04 | 0.29 | 1.0 | 0.17 | 4.0 |
+| One | 0.05 | 0.51 | 1.24 | 0.10 | 4.1 |
+| Two | 0.05 | 0.65 | 1.33 | 0.07 | 4.1 |
+
+**Relocation does not help in a log that cannot double,** although it halves the random writes. Each relocated block is read again and shortens the pass for all others. Through a pair it gave the same p99 (9.7 against 9.2 ms;
+10.1 against 10.6 on the full disk), with a write amplification of 1.31-1.34 instead of 1.20. So its condition stays.
+
+These were computed for the same workload, and not built:
+
+| Option | Gain of 4.0 µs | Why not |
+|---|---|---|
+| Destage all live blocks of a region together | At most 0.2 | Its writes merge, but each block needs its own read of the log |
+| Separate logs for hot and cold regions, as the log engine has | 0.85 with two | A position would no longer be a slot, which changes the format, recovery and the index |
+| Keep the log in the page cache, so that survivors need no read | 0.7-1.4 | It gains only while the log fits in memory, and costs a copy for each write |
+| Release the home blocks of regions that live in the log | About 1 | A full disk could then refuse an overwrite |
+
+What was built, each measured once on a fresh VM with the gate's command (fio: 2.0 GB/s, 102,000 random writes/s):
+
+| Change | Its own effect |
+|---|---|
+| Overwrites may take all but 3% and 32 MiB of the free space, instead of half | At a ratio of 3.17 the log has 2.0 times the data instead of 1.0. 16% of the writes are destaged instead of 25%, and the disk gets 37,000 write requests a second instead of 54,000. The p99 falls from seconds to 9 ms |
+| Small commits run one at a time once destaging has a depth of 8 | 1,050 commits a second on each replica instead of 2,200, and 3,000 fewer write requests. The run without it met 6-13 stolen cores and fell behind (p99 1,040 ms), so the latencies do not compare. With one commit at all times, the p50 and p99 were 4.0 and 10.5 ms instead of 3.7 and 9.2 |
+| Background work stays at a depth of 2 while a read waits for the disk | An idle log was emptied at full depth under a read-back. The gain was not measured |
+
+## The gate, again
+
+The criterion was the same. The command was the one above with `warmup_s=10` and `duration_s=12`, on two fresh VMs, and the old engine ran first in each round. No run had a violation.
+`curlew-unit` had 94,000/s and `unit_space_ratio=3.17`. Steal was at most 0.2 cores on VM 10, and 0-2.9 on VM 11.
+
+| VM 10. fio: 1.8-2.4 GB/s, 100,000-112,000 random writes/s | Space used | Thousand saved/s | Sync p50, ms | p99, ms |
+|---|---|---|---|---|
+| `curlew-unit`: 0.3.0 | | 94, 94, 94 | 5.8, 6.8, 5.2 | 85, 67, 55 |
+| Ring | 3.05 | 94, 94, 94 | 4.1, 3.5, 3.8 | **28, 7.9, 9.2** |
+| `curlew-unit-full`: `log` | 1.29 | 99, 94, 94 | 6.9, 7.1, 7.1 | 4,563, 172, 113 |
+| Ring | 1.23 | 105, 100, 101 | 59, 51, 73 | 15,167, 14,496, 15,838 |
+
+The full disk failed in its prefill of 10 GB. The disk falls to 300-500 MB/s once 7-9 GB of *different* blocks have been written, and stays there for 10-20 s, as a host would that throttles its dirty pages.
+That is the slow state of the earlier sections. The ring's log had grown to 2 GiB on each replica during the prefill and was then punched again, so it touched 1.4 times the blocks that it needed.
+An import now lets the log grow only to a sixteenth of the free space. The slow state then began after 14-19 GB of the ring's writes instead of 12, but it still came.
+
+| VM 11. fio: 1.6-2.0 GB/s, 111,000-116,000 random writes/s | Space used | Thousand saved/s | Sync p50, ms | p99, ms |
+|---|---|---|---|---|
+| `curlew-unit-full`: `log` | 1.29 | 105, 90, 106 | 174, 39, 63 | 17,717, 13,824, 15,704 |
+| Ring | 1.23 | 77, 94, 107 | 289, 7.1, 2,148 | 16,777, 18, 16,777 |
+| `curlew-unit-wide`: 0.3.0 | | 7.9, 9.5, 15 | 15,972, 12,348, 7,650 | 24,696, 26,038, 22,817 |
+| Ring, with 6 slots for each swept region instead of 12 | 11.4 | 53, 59, 48 | 16, 7.9, 16 | **1,627, 1,174, 3,121** |
+
+**`curlew-unit` and `curlew-unit-wide` pass. With a warm-up of 10 s, `curlew-unit-full` does not.** Both engines start it in the slow state, and their p99 is the age of that backlog.
+We considered growing the log to its final size during an import while keeping it empty, so that the load touches no new block. It would serve only this host's cache, and was not built.
+
+We then ran the preset unchanged, with its 30 s of warm-up and 60 s measured, once, on a third VM. **That is a change of the benchmark after seeing a result, and not a gain.** The ring's policy was the same as on VM 11.
+
+| VM 12. fio: 1.8-1.9 GB/s, 110,000-114,000 random writes/s. No steal | Space used | Thousand saved/s | Sync p50, ms | p99, ms | Write amplification |
+|---|---|---|---|---|---|
+| `curlew-unit-full`: `log` | 1.29 | 94, 95, 97 | 5.7, 6.2, 7.3 | 78, 5,973, 13,556 | 1.17-1.22 |
+| Ring | 1.24 | 94, 94, 94 | 3.4, 3.7, 3.3 | **9.7, 11.3, 9.3** | 1.21 |
+
+The ring held the offered rate. The higher rates of `log` are its backlog, which outlasted the warm-up. **On these runs the ring became the default on disks.** On tmpfs it stays opt-in, for [its CPU](pair-cpu.md).
+The promise checker found no violation in two runs of 120 s with 91 faults: power losses, kills, rollbacks and slow disks in a pair on ext4, and power losses, kills and full disks on XFS without a mirror.
+
+The earlier runs of the wide case had not hung: deleting its sparse files takes minutes on a file system that is mounted with `discard`. These runs kept hard links to them.
+
+The limit for imports also held for sparse first writes, whose sweep is long. Their log filled, and all writers waited for the rest of that sweep. They now keep the slots for their regions.
+In `wide_working_set_stalls_unit.py`, run with both builds at once on a busy machine, the quiet guest's longest sync fell from 6.5 to 0.8 s. The gate was not run again with this change.
+Writers that outrun a sweep at the limit of the space still wait for all of it; delaying them gradually is not built.
+
+### The targets that are still missed
+
+- **125,000/s** on an unlimited disk is now held, with a p50 of 4.8 ms and a p99 of 18 (one run, without relocation). The disk then takes 1.15 GB/s of writes, 0.18 of reads and 41,000 requests, which is 90% of its time by the model.
+  The earlier p99 of 1.8 s did not return, so its cause is still not traced.
+- **The wide case** is bound by its sweeps: the disk gets 45,000-58,000 write requests a second, nearly all for single pages of the table. A page is written twice in each half pass of the log.
+  A rolling sweep, which writes a page only when the tail nears its oldest change, would halve that. With 12 slots for each region there were 30,000 requests, but the logs of 7 GB ran into the slow state.
+- **An import is written twice.** The commit could send a run of first writes from the staging buffer straight home, and only its headers to the log. Recovery would then verify such a frame at home.
+  It is safe only in a region without a deallocation since the checkpoint's tail, because rule 5c or a punch could otherwise overwrite the run. Not built.

@@ -96,8 +96,19 @@ The remainder above needed a fact that tells `virsh managedsave` from `virsh sav
 
 It hashes a save when libvirt's own pid has modified it during a save job. `virsh save-image-define` also writes with that pid, but reads the file first. A memory snapshot has another job.
 If the process has missed a domain's start, that save is refused. It replaced the digest that the agent kept from each domain's start, but the agent's packages grew by about 150 lines.
-Its limit: it reads the file and the job after the event, so a process that is stopped from a snapshot into that path until a later `virsh save` would misjudge it.
 `TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath` replaced the script.
+
+That version read the file and the job after the event. With the process stopped from a snapshot into that path until a later `virsh save`, a model tester had the snapshot started (`TestFrozenWatchRecordsOnlyACurrentManagedSave`).
+
+| Option | Result |
+|---|---|
+| Permission events, which block libvirt until the job has been read | A stopped process would hang every save and start of the host |
+| Refuse a save whose events were read late | Only a clock says what is late |
+| **Watch libvirt's state files in the same queue** | Chosen. Each version is a new inode, and its event keeps that open, so the job of each write is known at any later time |
+
+The kernel merges an event into an unread one of the same file and process. That only moves a write earlier, possibly out of its job, which gives a refusal.
+Reading found two more breaks. A copy over the save, before the process had hashed it, was recorded: a second writer beside libvirt's I/O helper now refuses it, and the test has that case.
+The digest of a save that failed after its header was complete outlasted its job, and an event that the kernel could not deliver was ignored. Both now end the record; neither has a test.
 
 ## Size
 

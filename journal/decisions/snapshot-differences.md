@@ -27,7 +27,7 @@ the client's request path. Instead the client checks afterwards that it held bot
 
 `rbd diff v1` was chosen because RBD already writes and reads it. A Ceph cluster of one monitor and one OSD in memory starts in about a second, so the test uses the real `rbd` in both directions.
 
-- The format has no checksum and no identity of its base. `import-diff` compares the image with its own first snapshot, by reading the blocks that may differ. It cannot tell that the source reused a name.
+- The format has no checksum and no identity of its base. `import-diff` compares the image with its own first snapshot, by reading the blocks that may differ. [Content ids](snapshot-gate.md) were added later, for a source that reuses a name.
 - The end record is written only after the source is known to be unchanged, so a failed export is a truncated stream.
 - A failed import does not roll back by itself. It must close the image first, and a guest could write in between. The error prints the command.
 - A pipe has no length. The image grows once for each 64 MiB that has data. A huge image that shrinks at the end would save those syncs, but an image shrinks only to whole blocks.

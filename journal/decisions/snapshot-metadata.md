@@ -58,6 +58,4 @@ It found no lost write and no wrong content. Its tests are `test/cluster/snapsho
 - The landing checker needs no layer handles. It identifies a write by its payload, so each clone, and each image after a rollback, writes under an identity of its own.
 - On a unit that never had a layer, the layers read two blocks of zeros before the leader's first UNMAP, and write nothing.
 
-## Why it is off
-
-`FENCEFS_SNAPSHOTS=1` on the servers allows snapshots. [remaining-work](../remaining-work.md) lists what is not tested or measured.
+They were off until [snapshot-gate](snapshot-gate.md).

@@ -42,6 +42,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.replica }} of unit {{ $labels.unit }} is down or resynchronizing."
+      - alert: FencefsUnitMissingCopy
+        expr: fencefs_cluster_unit_missing_copies > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Unit {{ $labels.unit }} has fewer current copies than declared. Another failure can lose its data."
+      - alert: FencefsHealingBlocked
+        expr: fencefs_cluster_healing_waiting_units > 0 or fencefs_cluster_healing_paused == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Healing is paused, or a replacement cannot begin. 'fencefs status' shows why."
+      - alert: FencefsTooFewFreeSlots
+        expr: fencefs_cluster_unprotected_machines > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The free slots could not replace the replicas of a machine. Add slots, or repair the disks that are down."
+      - alert: FencefsSlowDisk
+        expr: fencefs_cluster_replica_disk_slow == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of replica {{ $labels.replica }} of unit {{ $labels.unit }} is slow. 'fencefs status' shows the times."
       - alert: FencefsFencePending
         expr: fencefs_cluster_pending_fences > 0
         for: 2m
@@ -99,6 +122,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sends its I/O through the server. Check its route to the units."
+      - alert: FencefsImageStalled
+        expr: fencefs_agent_image_oldest_request_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "A request of image {{ $labels.image }} on {{ $labels.instance }} has waited for over 30 s. See 'fencefs image info'."
+      - alert: FencefsImageSlow
+        expr: histogram_quantile(0.99, rate(fencefs_agent_image_latency_seconds_bucket{operation="sync"}[5m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of the syncs of image {{ $labels.image }} on {{ $labels.instance }} take over 100 ms. See 'fencefs top'."
       - alert: FencefsCommandPanic
         expr: fencefs_server_command_panics_total > 0
         labels: {severity: critical}

@@ -109,7 +109,7 @@ func (options machineOptions) formatDiskArguments() []string {
 	if options.isVhostUser {
 		return []string{
 			"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory",
-			"-chardev", "socket,id=disk,reconnect=1,path=" + options.socketPath, "-device", "vhost-user-blk-pci,chardev=disk",
+			"-chardev", testcluster.FormatVhostChardev("disk", options.socketPath), "-device", "vhost-user-blk-pci,chardev=disk",
 		}
 	}
 	return []string{

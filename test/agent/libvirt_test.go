@@ -41,6 +41,8 @@ namespaces = []
 remember_owner = 0' > etc/libvirt/qemu.conf
 mount --bind etc /etc
 mount --bind run /run
+# The domains use TCG. With a /dev/kvm that only root may open, libvirt probes QEMU 25 times for each start, and a probe can fail.
+[ ! -e /dev/kvm ] || sh -ec 'install -m 600 /dev/null no-kvm; mount --bind no-kvm /dev/kvm'
 for directory in /var/lib/libvirt /var/log/libvirt /var/cache/libvirt; do mount -t tmpfs -o mode=755 tmpfs $directory; done
 mkdir -p save /var/lib/libvirt/qemu/save
 mount --bind save /var/lib/libvirt/qemu/save
@@ -49,6 +51,7 @@ exec 3<&0
 while :; do
 	setpriv --bounding-set=-all,+kill --inh-caps=-all --no-new-privs "$BINARY" agent --config "/etc/fencefs/$NAME/config.toml" &
 	read -r request <&3 || exit
+	[ "$request" != terminate ] || { kill -TERM $!; wait $!; continue; }
 	keeper=
 	[ "$request" != stop ] || { kill -STOP $!; keeper=$(cat /proc/$!/task/*/children); }
 	kill -KILL $keeper $!
@@ -92,6 +95,7 @@ type hypervisor struct {
 	t         *testing.T
 	directory string
 	// restartRequests kills and restarts the agent for each line. "stop" also kills the keeper that it has started, and the restart waits for the next line.
+	// "terminate" sends SIGTERM instead.
 	restartRequests *os.File
 }
 
@@ -169,8 +173,11 @@ func (s *libvirtScenario) writeDomain(name, uuid, template, socketPath string) s
 	case vhostDiskTemplate:
 		outer = sharedMemoryXML
 	}
-	path := filepath.Join(s.directory, name+".xml")
-	require.NoError(s.t, os.WriteFile(path, fmt.Appendf(nil, domainTemplate, name, uuid, s.serial, inner, outer), 0o600))
+	path, text := filepath.Join(s.directory, name+".xml"), fmt.Sprintf(domainTemplate, name, uuid, s.serial, inner, outer)
+	if *hasCurrentHypervisors { // libvirt 12 reads every save through a pipe of 1 MiB, and the hook must find the file still open.
+		text = strings.Replace(text, "'MiB'>16<", "'GiB'>1<", 1)
+	}
+	require.NoError(s.t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
@@ -221,7 +228,11 @@ func TestLibvirtNeedsNoFencefsCommand(t *testing.T) {
 	requireToolFailure(t, newReadCommand(t, formatSocketURL(s.first.getPath("/run/fencefs/nbd.sock"), imageName), qemuUserID, 0), "Permission denied")
 	copyUUID := strings.Replace(guestUUID, "1", "9", 1)
 	requireToolFailure(t, s.first.newVirshCommand("create", s.writeDomain("copy", copyUUID, diskTemplate, socketPath)), "is not this domain's own")
-	requireToolFailure(t, s.second.newVirshCommand("create", domainPath), "Block node is read-only")
+	expectedRefusal := "Block node is read-only"
+	if *hasCurrentHypervisors {
+		expectedRefusal = readOnlyExportMessage
+	}
+	requireToolFailure(t, s.second.newVirshCommand("create", domainPath), expectedRefusal)
 	s.serial.requireProgress(t)
 
 	t.Log("saved memory can be restored, but not beside a newer copy of the guest")

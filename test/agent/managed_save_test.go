@@ -1,11 +1,14 @@
 package agent_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/config"
@@ -65,6 +68,58 @@ func TestPlacedManagedSaveIsRefusedAfterASaveToAnotherPath(t *testing.T) {
 	copyFile(t, older, h.getManagedSavePath())
 	h.runVirsh("managedsave", "vm")
 	s.startDomain(h)
+}
+
+// signalSaveWatch sends signal to the process that the hook of h has started.
+func (h *hypervisor) signalSaveWatch(signal syscall.Signal) {
+	paths, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
+	expected, err := os.Stat(h.getPath("/run"))
+	require.NoError(h.t, err)
+	for _, path := range paths {
+		arguments, _ := os.ReadFile(path + "/cmdline")
+		if actual, err := os.Stat(path + "/root/run"); err == nil && os.SameFile(actual, expected) && bytes.HasSuffix(arguments, []byte("\x00watch-saves\x00")) {
+			pid, _ := strconv.Atoi(filepath.Base(path))
+			require.NoError(h.t, syscall.Kill(pid, signal))
+			return
+		}
+	}
+	h.t.Fatal("the hypervisor has no process that watches its saves")
+}
+
+// saveBesideFrozenWatch runs a virsh command that saves the domain to path. It calls change once the save is complete, and then resumes the watch.
+func (h *hypervisor) saveBesideFrozenWatch(path string, change func(), arguments ...string) {
+	command := h.newVirshCommand(arguments...)
+	require.NoError(h.t, command.Start())
+	testcluster.WaitUntil(h.t, "the save is complete", func() bool {
+		data, _ := os.ReadFile(path)
+		return bytes.HasPrefix(data, []byte("LibvirtQemudSave"))
+	})
+	change()
+	h.signalSaveWatch(syscall.SIGCONT)
+	require.NoError(h.t, command.Wait())
+}
+
+func TestFrozenWatchRecordsOnlyACurrentManagedSave(t *testing.T) {
+	s := startLibvirtScenario(t)
+	h, older, other := s.first, filepath.Join(s.directory, "older"), filepath.Join(s.directory, "other")
+	h.runVirsh("define", s.writeDomain("vm", guestUUID, diskTemplate, formatDomainSocketPath(guestUUID)))
+	s.startDomain(h)
+	h.signalSaveWatch(syscall.SIGSTOP)
+	h.saveBesideFrozenWatch(h.getManagedSavePath(), func() { copyFile(t, h.getManagedSavePath(), older) }, "managedsave", "vm")
+	s.startDomain(h)
+
+	t.Log("a snapshot precedes a save to another path")
+	h.signalSaveWatch(syscall.SIGSTOP)
+	h.runVirsh("snapshot-create-as", "vm", "--no-metadata", "--memspec", "/var/lib/libvirt/qemu/save/vm.save", "--diskspec", "vda,snapshot=no")
+	s.serial.requireProgress(t)
+	h.saveBesideFrozenWatch(other, func() {}, "save", "vm", other)
+	s.requireRefusedStart(h, refusedSaveMessage)
+
+	t.Log("an older save is copied over the one that libvirt has written")
+	s.startDomain(h, "--force-boot")
+	h.signalSaveWatch(syscall.SIGSTOP)
+	h.saveBesideFrozenWatch(h.getManagedSavePath(), func() { copyFile(t, older, h.getManagedSavePath()) }, "managedsave", "vm")
+	s.requireRefusedStart(h, refusedSaveMessage)
 }
 
 func TestManagedSaveNeedsNoCommand(t *testing.T) {

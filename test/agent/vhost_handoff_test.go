@@ -49,7 +49,9 @@ func TestVhostUserRestoreContinuesOnlyTheLastStop(t *testing.T) {
 func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	s := startGuestScenario(t, "raw")
 	guest := s.bootVhostGuest()
+	guest.disableTimer() // Otherwise the restored guest could report a write that had completed before this save.
 	olderArguments := guest.saveMemory()
+	guest.enableTimer()
 	guest.resume()
 	newerArguments := guest.saveMemory()
 	guest.kill()
@@ -89,6 +91,7 @@ func TestNewRingsAdmitNoOutdatedVhostUserSave(t *testing.T) {
 	options.socketPath = attachVhostSocket(s.Cluster, s.Agents[0], "--incoming")
 	outdated := startMachine(t, options)
 	outdated.waitForStatus("query-status", "paused")
+	outdated.enableTimer()
 	outdated.execute("cont", nil)
 	outdated.serial.requireError(t)
 	outdated.execute("stop", nil)
@@ -293,7 +296,7 @@ func TestSharedVhostUserDiskMigratesOnlyBesideAnImage(t *testing.T) {
 	for _, agent := range s.Agents {
 		path := strings.TrimSpace(s.RunCLI("agent", "attach", "shared", "--config", agent.ConfigPath))
 		paths = append(paths, path)
-		arguments = append(arguments, []string{"-chardev", "socket,id=shared,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=shared"})
+		arguments = append(arguments, []string{"-chardev", testcluster.FormatVhostChardev("shared", path), "-device", "vhost-user-blk-pci,chardev=shared"})
 	}
 	source := startMachine(t, s.describeVhostMachine(0, arguments[0]...))
 	source.serial.requireProgress(t)
@@ -356,7 +359,7 @@ func TestReadOnlyVhostUserDiskMayPrecedeTheImage(t *testing.T) {
 	describeMachine := func(hostIndex int, arguments ...string) machineOptions {
 		path := strings.TrimSpace(s.RunCLI("agent", "attach", "base", "--read-only", "--config", s.Agents[hostIndex].ConfigPath))
 		options := s.describeVhostMachine(hostIndex, arguments...)
-		options.leadingArguments = []string{"-chardev", "socket,id=base,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=base,addr=0x10"}
+		options.leadingArguments = []string{"-chardev", testcluster.FormatVhostChardev("base", path), "-device", "vhost-user-blk-pci,chardev=base,addr=0x10"}
 		return options
 	}
 	source := startMachine(t, describeMachine(0))
@@ -377,7 +380,7 @@ func TestRefusedVhostUserDestinationTakesNoOtherDisk(t *testing.T) {
 		path := strings.TrimSpace(s.RunCLI("agent", "attach", "data", "--config", s.Agents[hostIndex].ConfigPath))
 		return s.describeMachine(hostIndex, append([]string{
 			"-object", "memory-backend-memfd,id=memory,share=on,size=16M", "-machine", "memory-backend=memory",
-			"-chardev", "socket,id=data,reconnect=1,path=" + path, "-device", "vhost-user-blk-pci,chardev=data",
+			"-chardev", testcluster.FormatVhostChardev("data", path), "-device", "vhost-user-blk-pci,chardev=data",
 		}, arguments...)...)
 	}
 	source := startMachine(t, describeMachine(0))

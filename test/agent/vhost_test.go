@@ -58,11 +58,14 @@ func (m *machine) saveMemory() (arguments []string) {
 	return []string{"-incoming", "exec:cat " + path, "-S"}
 }
 
-func TestVhostUserRefusesASecondGuestAndUnsealedMemory(t *testing.T) {
+func TestVhostUserRefusesASecondGuestAndPrivateMemory(t *testing.T) {
 	s := startGuestScenario(t, "raw")
-	unsealed := startMachine(t, s.describeVhostMachine(1, "-object", "memory-backend-memfd,id=other,share=on,seal=off,size=16M", "-machine", "memory-backend=other"))
-	s.waitForLog(1, "not sealed")
-	unsealed.kill()
+	backend := "memory-backend-file,id=other,share=off,size=16M,mem-path=" + t.TempDir()
+	private := launchMachine(t, s.describeVhostMachine(1, "-object", backend, "-machine", "memory-backend=other"))
+	testcluster.WaitUntil(t, "the agent, or a later QEMU itself, refuses the memory", func() bool {
+		return bytes.Contains(s.Agents[1].ReadLogTail(1<<16), []byte("private mapping")) || strings.Contains(private.readOutput(), "share=on")
+	})
+	private.kill()
 
 	guest := s.bootVhostGuest()
 	for hostIndex := range s.Agents {

@@ -33,6 +33,7 @@ func TestRenumberedClusterServesItsData(t *testing.T) {
 			}
 			guest := startGuestOnNewImage(t, cluster, 1)
 			guest.Stop()
+			cluster.WaitUntilImageIsUnused("vm1") // An agent that stops first keeps the attachment for the guest's process.
 			cluster.Stop()
 
 			text, err := os.ReadFile(cluster.Directory.DescriptionPath())

@@ -284,7 +284,9 @@ func TestLeaderOnAnOldDiskLeavesTheArchiveAlone(t *testing.T) {
 			o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: -1}), generateData(1, mebibyte)
 			startUnitReplica(t, o.Cluster, "unit0", "unit0")
 			faults := control.FaultClient{MetricsURL: o.FindNode("unit0").MetricsURL}
-			require.NoError(t, faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: !knowsArchive}))
+			testcluster.WaitUntil(t, "the unit has its fault controls", func() bool { // They follow its listeners.
+				return faults.SetFaults(t.Context(), control.Faults{AreWritesHeld: !knowsArchive}) == nil
+			})
 			o.StartCLI("unit", "add", "unit0") // The next mark, 10 s later, would expose the old disk by itself.
 			if knowsArchive {
 				o.waitForMembers(1)

@@ -30,7 +30,7 @@ func TestOnlyBootstrapFoundsACluster(t *testing.T) {
 	}
 	require.NoError(t, <-result)
 	cluster.RequireHealthy()
-	if status := getStatus(cluster); status.History == 0 || len(status.Warnings) > 0 {
+	if status := getStatus(cluster); status.History == 0 || len(testcluster.ListClusterWarnings(status)) > 0 {
 		t.Errorf("a new cluster has the history %v and the warnings %q", status.History, status.Warnings)
 	}
 	requireFailure(t, cluster.CLI, "the cluster exists", "bootstrap")
@@ -78,7 +78,7 @@ func TestForeignNodesAreRefusedAndNamed(t *testing.T) {
 	cluster.RestartWithDisks((*localcluster.Node).SwapDisks, server, replica)
 	cluster.RequireHealthy()
 	requireImageContents(t, cluster.CLI, "vm1", data)
-	if warnings := getStatus(cluster).Warnings; len(warnings) > 0 {
+	if warnings := testcluster.ListClusterWarnings(getStatus(cluster)); len(warnings) > 0 {
 		t.Errorf("warnings = %q with every disk back", warnings)
 	}
 }
@@ -154,6 +154,7 @@ func TestReplicaOfAnotherUnitIsRefused(t *testing.T) {
 	require.NoError(t, other.Start())
 	cluster.WaitForWarning("replica unit1 is refused: it serves target")
 	cluster.RunCLI("unit", "remove-replica", "unit1")
+	cluster.RunCLI("acknowledge", "unit0")
 	cluster.Units[0].Stop()
 	cluster.StartNode(cluster.Units[0])
 	cluster.RequireHealthy()

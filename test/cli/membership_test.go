@@ -82,6 +82,8 @@ func TestReplaceAReplicaUnderLoad(t *testing.T) {
 
 	cluster.RunCLI("unit", "remove-replica", "unit0")
 	cluster.Units[0].Kill()
+	cluster.WaitForWarning("unit unit0 has one copy")
+	cluster.RunCLI("acknowledge", "unit0")
 	cluster.RequireHealthy()
 	stopAndVerify()
 }
@@ -124,15 +126,15 @@ func TestFullPoolRecoversAfterTrimAndAfterAnAddedUnit(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitSize: 32 * config.MiB})
 	cluster.RunCLI("image", "create", "vm1", "--size", "16TiB")
-	ctx, file := newTimeoutContext(t), attachImage(t, cluster, "alpha", "vm1")
+	file := attachImage(t, cluster, "alpha", "vm1")
 	var offset int64
 	fillPool := func() {
 		t.Helper()
-		err := saveData(ctx, file, []byte("data"), offset)
+		err := saveData(newTimeoutContext(t), file, []byte("data"), offset)
 		require.NoError(t, err)
 		for err == nil {
 			offset += 1 << 30
-			err = saveData(ctx, file, []byte("data"), offset)
+			err = saveData(newTimeoutContext(t), file, []byte("data"), offset)
 		}
 		if !errors.Is(err, client.ErrNoSpace) {
 			t.Fatalf("a write to a full pool returned %v", err)
@@ -140,7 +142,7 @@ func TestFullPoolRecoversAfterTrimAndAfterAnAddedUnit(t *testing.T) {
 		requireText(t, cluster.RunCLI("status"), "% full; add a unit")
 	}
 	fillPool()
-	require.NoError(t, file.Discard(ctx, 0, 2<<30))
+	require.NoError(t, file.Discard(newTimeoutContext(t), 0, 2<<30))
 	fillPool()
 	startUnitReplica(t, cluster, "unit1", "unit1")
 	cluster.RunCLI("unit", "add", "unit1")

@@ -27,6 +27,8 @@ func TestPackagedBinaryRunsACluster(t *testing.T) {
 		"usr/share/man/man1/fencefs-image-import.1.gz",
 		"usr/share/bash-completion/completions/fencefs",
 		"usr/share/fencefs/alerts.yml",
+		"usr/share/doc/fencefs/README.md",
+		"usr/share/doc/fencefs/docs/known-issues.md",
 	} {
 		if info, err := os.Stat(filepath.Join(root, path)); err != nil || info.Size() == 0 {
 			t.Errorf("the package lacks %s", path)

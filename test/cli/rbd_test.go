@@ -110,4 +110,6 @@ func TestImagesMoveFromAndToCephRBD(t *testing.T) {
 	ceph.runTool(cli.RunCLI("image", "export-diff", "--from-snap", "a", "raw@b", "-"), "rbd", "import-diff", "-", "back")
 	require.Equal(t, string(ceph.runRBD("export", "back@a", "-")) == string(first), true)
 	require.Equal(t, string(ceph.runRBD("export", "back@b", "-")) == string(second), true)
+	ceph.runTool(cli.RunCLI("image", "export-diff", "--from-snap", "b", "raw", "-"), "rbd", "import-diff", "-", "back")
+	require.Equal(t, strings.Count(string(ceph.runRBD("snap", "ls", "--format", "json", "back")), `"name"`), 2)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -90,18 +91,30 @@ func TestRestorePrefersTheNewerOfTwoReplicas(t *testing.T) {
 }
 
 func TestRestoreNamesAnUnfinishedResynchronization(t *testing.T) {
-	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: func(unit *config.Unit) { unit.ResyncRate = config.MiB }})
+	requireRefusedResynchronization(t, withoutArchive, "has not finished a resynchronization")
+}
+
+// The archive may have the promotion, which excludes the former primary.
+func TestArchiveRestoreRefusesAnUnfinishedResynchronization(t *testing.T) {
+	requireRefusedResynchronization(t, nil, "has not finished a resynchronization|it was out of date at the backup")
+}
+
+func requireRefusedResynchronization(t *testing.T, environment []string, expectedPattern string) {
+	configure := func(unit *config.Unit) { unit.ResyncRate, unit.StoreEngine = config.MiB, admin.LogEngine }
+	o := newOperator(t, testcluster.Options{Environment: environment, ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: configure})
 	o.RequireHealthy()
 	o.importImage("vm1", "unit0", generateData(1, 96*mebibyte)) // Comparing it takes longer than any timeout of the test.
 	o.takeBackup()
 	primary, secondary := o.getReplicas()
-	primary.Kill() // After a promotion, all data is compared.
+	primary.Kill() // After a promotion, the log engine compares all data.
 	testcluster.WaitUntil(t, "the secondary is promoted", func() bool { return strings.Contains(o.RunCLI("unit", "list"), " primary ") })
 	o.startNodes(primary)
 	testcluster.WaitUntil(t, "the former primary has its new role", func() bool { return strings.Contains(string(primary.ReadLogTail(4096)), "is_secondary=true") })
 	o.overwriteImage("vm1", make([]byte, mebibyte), 2)
 	o.eraseNodes(o.Servers[0], secondary)
-	requireFailure(t, o.CLI, "has not finished a resynchronization", o.newRestoreCommand("--lost-replica", secondary.Name)...)
+	if _, err := o.TryCLI(o.newRestoreCommand("--lost-replica", secondary.Name)...); err == nil || !regexp.MustCompile(expectedPattern).MatchString(err.Error()) {
+		t.Fatalf("the error of the restore is %v, expected %q", err, expectedPattern)
+	}
 }
 
 func TestRefusedRestoreLeavesTheOldClusterUsable(t *testing.T) {

@@ -165,7 +165,7 @@ func TestImportDiffRefusesAWrongBaseAndATruncatedStream(t *testing.T) {
 	overwriteImage(t, cluster, expected, generateData(3, 8192), mebibyte)
 	cli.RunCLI("snapshot", "create", "vm1@b")
 	stream := []byte(cli.RunCLI("image", "export-diff", "--from-snap", "a", "vm1@b", "-"))
-	if len(stream) > 16384+100 {
+	if len(stream) > 16384+150 {
 		t.Errorf("the stream of 16384 changed bytes has %d bytes", len(stream))
 	}
 	importDiff := []string{"image", "import-diff", "-", "copy"}

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,7 +32,7 @@ type snapshotOperator struct {
 }
 
 func newSnapshotOperator(t *testing.T, seed uint64, options testcluster.Options) *snapshotOperator {
-	options.ServerCount, options.Environment = max(options.ServerCount, 1), []string{"FENCEFS_SNAPSHOTS=1"}
+	options.ServerCount = max(options.ServerCount, 1)
 	return &snapshotOperator{operator: newOperator(t, options), contents: map[string][]byte{}, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
@@ -116,7 +117,7 @@ func (o *snapshotOperator) runRandomOperations(count int) {
 func (o *snapshotOperator) requireAllContents() {
 	o.t.Helper()
 	var actual []string
-	for _, image := range testcluster.CallAdmin(o.Cluster, admin.ListImages, admin.Empty{}) {
+	for _, image := range testcluster.CallAdmin(o.Cluster, admin.ListImages, admin.ListImagesRequest{}) {
 		actual = append(actual, image.Name)
 		for snapshot := range strings.FieldsSeq(listSnapshotNames(o.t, o.CLI, image.Name)) {
 			actual = append(actual, admin.JoinSnapshotName(image.Name, snapshot))
@@ -257,6 +258,54 @@ func (o *snapshotOperator) destroyArchives() {
 	}
 }
 
+// renameRecovered gives the recovered clones, and then the recovered snapshots of each image, their names in the order of their creation.
+func (o *snapshotOperator) renameRecovered(names ...string) {
+	o.t.Helper()
+	isRecovered := func(name string) bool { return strings.HasPrefix(name, "recovered-") }
+	images := testcluster.CallAdmin(o.Cluster, admin.ListImages, admin.ListImagesRequest{})
+	slices.SortFunc(images, func(a, b admin.Image) int { return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name)) })
+	for _, image := range images {
+		if isRecovered(image.Name) {
+			o.RunCLI("image", "rename", image.Name, names[0])
+			image.Name, names = names[0], names[1:]
+		}
+		for snapshot := range strings.FieldsSeq(listSnapshotNames(o.t, o.CLI, image.Name)) {
+			if isRecovered(snapshot) {
+				o.RunCLI("snapshot", "rename", admin.JoinSnapshotName(image.Name, snapshot), names[0])
+				names = names[1:]
+			}
+		}
+	}
+}
+
+func TestBackupWithoutAnArchiveRecoversLaterSnapshotsAndClones(t *testing.T) {
+	o := newSnapshotOperator(t, 10, testcluster.Options{UnitCount: 2})
+	o.addImage("vm1", "")
+	o.addSnapshot("vm1@a")
+	o.addImage("moved", "unit0")
+	o.takeBackup()
+	o.addClone("vm1@a", "clone")
+	for _, name := range []string{"vm1@b", "vm1@c", "vm1@d", "clone@a", "moved@a"} {
+		o.addSnapshot(name)
+	}
+	o.addClone("clone@a", "nested")
+	o.deleteSnapshots("vm1@c")
+	o.rollBackImage("vm1@b")
+	o.addImage("later", "unit1")
+	o.addSnapshot("later@a")
+	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
+	o.waitForState("the layers have left", func(state *metadata.State) bool { return len(state.ListLayerTransfers()) == 0 })
+	o.waitForCleanups()
+	o.waitForZeroing()
+	o.destroyArchives()
+	requireText(t, o.restoreFromArchive(o.getBackupPath(), "--accept-data-loss"),
+		`Images ["vm1"] keep`, `"moved" may lack its overwrites`, `Later snapshots of "moved" are lost`, "1 later images are lost")
+	clear(o.contents["moved"])
+	maps.DeleteFunc(o.contents, func(name string, _ []byte) bool { return name == "moved@a" || strings.HasPrefix(name, "later") })
+	o.renameRecovered("b", "d", "clone", "a", "nested")
+	o.requireUsableLayers()
+}
+
 func TestBackupFromBeforeTheFirstSnapshotKeepsLaterOverwrites(t *testing.T) {
 	o := newSnapshotOperator(t, 3, testcluster.Options{UnitCount: 1})
 	o.addImage("vm1", "unit0")
@@ -266,7 +315,7 @@ func TestBackupFromBeforeTheFirstSnapshotKeepsLaterOverwrites(t *testing.T) {
 	o.destroyArchives()
 	requireFailure(t, o.CLI, "the units have later changes of snapshots or clones", o.newRestoreCommand()...)
 	output := o.restoreFromArchive(o.getBackupPath(), "--accept-data-loss")
-	o.contents = map[string][]byte{"vm1": o.contents["vm1"]}
+	o.renameRecovered("a", "b")
 	o.requireUsableLayers()
 	requireText(t, output, `Images ["vm1"] keep their newest writes`)
 }
@@ -341,9 +390,14 @@ func TestRestoreListsTheSnapshotsAndClonesOfALostUnit(t *testing.T) {
 	o.addSnapshot("lost@a")
 	o.addClone("lost@a", "clone")
 	o.deleteImageAfterImport("scratch") // Its zeroing waits for both archives.
+	getContentID := func(image string) base.ContentID {
+		return testcluster.CallAdmin(o.Cluster, admin.ListSnapshots, admin.ListSnapshotsRequest{Name: image})[0].ContentID
+	}
+	keptID, lostID := getContentID("kept"), getContentID("lost")
 	o.eraseNodes(o.Servers[0], o.Units[1])
 	requireFailure(t, o.CLI, `--lost-unit unit1 to risk the data of images ["lost" "lost@a" "clone"]`, o.newArchiveRestoreCommand()...)
 	o.restoreFromArchive("--lost-unit", "unit1")
+	require.Equal(t, []bool{getContentID("kept") == keptID, getContentID("lost") == lostID}, []bool{true, false})
 	for _, name := range []string{"lost", "lost@a", "clone"} {
 		clear(o.contents[name])
 	}

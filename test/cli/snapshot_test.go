@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,7 @@ import (
 
 func startWithSnapshots(t *testing.T, options testcluster.Options) *testcluster.Cluster {
 	t.Helper()
-	options.ServerCount, options.Environment = cmp.Or(options.ServerCount, 1), []string{"FENCEFS_SNAPSHOTS=1"}
+	options.ServerCount = cmp.Or(options.ServerCount, 1)
 	return testcluster.Start(t, options)
 }
 
@@ -126,7 +125,7 @@ func TestSnapshotOfAllImagesGroupsAGuestsDisks(t *testing.T) {
 	}
 	cli.RunCLI("snapshot", "create", "done@night")
 	groups := testcluster.CallAdmin(cluster, admin.PlanSnapshots, admin.NameRequest{Name: "night"})
-	require.Equal(t, fmt.Sprint(groups), "[{[root@night data@night] 0} {[idle@night] 0}]")
+	require.Equal(t, groups, []admin.CreateSnapshotsRequest{{Names: []string{"root@night", "data@night"}}, {Names: []string{"idle@night"}}})
 	for range 2 {
 		cli.RunCLI("snapshot", "create", "--all", "night")
 	}

@@ -34,3 +34,18 @@ func TestUsageCountsEachBlockForOneSnapshotOrImage(t *testing.T) {
 	requireFailure(t, cli, "unit unit0", "image", "du", "vm1")
 	require.Equal(t, listSnapshotNames(t, cli, "vm1"), "a b")
 }
+
+func TestUsageLacksOnlyTheSnapshotBytesOfAUnitThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := startWithSnapshots(t, testcluster.Options{UnitCount: 2})
+	cli, expected := cluster.CLI, generateData(1, mebibyte)
+	for name, unit := range map[string]string{"vm1": "unit0", "vm2": "unit1"} {
+		cli.RunCLI("image", "import", writeTemporaryFile(t, expected), name)
+		cli.RunCLI("image", "relocate", name, "--to", unit)
+		cli.RunCLI("snapshot", "create", name+"@a")
+	}
+	overwriteImage(t, cluster, expected, generateData(2, base.BlockSize), 0)
+	cluster.Units[1].Kill()
+	usages := queryJSON[[]admin.Usage](t, cli, "usage")
+	require.Equal(t, []*uint64{usages[0].SnapshotBytes, usages[1].SnapshotBytes}, []*uint64{new(uint64(base.BlockSize)), nil})
+}

@@ -146,7 +146,7 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 func TestInitWritesEveryNode(t *testing.T) {
 	t.Parallel()
 	cli, directory := testcluster.NewCLI(t, testcluster.BuildBinary(t)), t.TempDir()
-	requireText(t, cli.RunCLI("init", "../../packaging/cluster.example.toml", "--dir", directory), "unit1b unit 192.0.2.20")
+	requireText(t, cli.RunCLI("init", "../../internal/deployment/testdata/explicit_units.toml", "--dir", directory), "unit1b unit 192.0.2.20")
 	requireText(t, cli.RunCLI("certificate", "list", "--config", filepath.Join(directory, "admin.toml")),
 		"admin admin", "server2 server", "unit1b unit", "host1 host")
 }

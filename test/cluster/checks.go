@@ -111,14 +111,22 @@ func checkMirrors(c *Cluster) error {
 	// The leader may be zeroing freed space, which reaches the replicas at different times.
 	WaitUntil(context.Background(), func() bool { return CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).UnzeroedBytes == 0 })
 	for _, replicas := range c.Units {
-		// The cleanup and the checkpoints of layers write in the background, so there a difference counts once neither replica changes.
-		for previous, digests := []uint32(nil), c.computeDigests(replicas); slices.Min(digests) != slices.Max(digests); previous, digests = digests, c.computeDigests(replicas) {
-			if c.snapshotCount == 0 || slices.Equal(digests, previous) {
-				return fmt.Errorf("the digests of %v are %x", replicas, digests)
-			}
-			c.LogEvent("the digests of %v are %x", replicas, digests)
-			time.Sleep(pollInterval)
+		if err := compareDigests(func() []uint32 { return c.computeDigests(replicas) }); err != nil {
+			return fmt.Errorf("replicas %v: %w", replicas, err)
 		}
+	}
+	return nil
+}
+
+// compareDigests returns nil only for equal digests. The replicas are read in sequence while the leader's archive and
+// the maintenance of layers can write, so a difference is an error once no digest has changed for pollInterval.
+func compareDigests(readDigests func() []uint32) error {
+	var previous []uint32
+	for digests := readDigests(); slices.Min(digests) != slices.Max(digests); previous, digests = digests, readDigests() {
+		if slices.Equal(digests, previous) {
+			return fmt.Errorf("the digests are %x", digests)
+		}
+		time.Sleep(pollInterval)
 	}
 	return nil
 }

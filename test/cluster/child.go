@@ -147,7 +147,7 @@ func runChild(t *testing.T, options Options) Result {
 	defer cancel()
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // It prints the goroutines.
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "FENCEFS_SNAPSHOTS=1",
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off",
 		directoryVariable+"="+directory, fmt.Sprint(seedVariable, "=", options.Seed))
 	if options.DisabledProtection != "" {
 		command.Env = append(command.Env, mutation.EnvironmentVariable+"="+string(options.DisabledProtection))

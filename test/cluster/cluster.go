@@ -45,6 +45,7 @@ type Options struct {
 	ServerCount int
 	// ReplicaCounts has one element per unit.
 	ReplicaCounts []int
+	Topology      *Topology
 	HostCount     int
 	// DisabledProtection, if it is set, is removed from the product.
 	DisabledProtection mutation.Protection
@@ -56,9 +57,12 @@ type Options struct {
 type Cluster struct {
 	Servers []*Node
 	// Units has the replicas of each logical unit.
-	Units  [][]*Node
-	Hosts  []*Host
-	Images []*Image
+	Units [][]*Node
+	// Machines is empty without a Topology. Spares are their other slots. Each healthy status updates Units and Spares.
+	Machines []*Machine
+	Spares   []*Node
+	Hosts    []*Host
+	Images   []*Image
 	// Snapshots has those of all images, oldest first.
 	Snapshots []*Snapshot
 	// Admin calls the leader from a machine that has no faults.
@@ -86,6 +90,13 @@ type Cluster struct {
 	// hasFilledDisk allows the guests to get errors for lack of space.
 	hasFilledDisk bool
 
+	hasDestroyedMachine bool
+	// redundantEpochs has, by target name, the latest epoch in which a secondary's disk was complete.
+	redundantEpochs map[string]uint64
+	erasureCount    int
+	// observeLog, unless it is nil, receives the log records of all nodes. It must not block.
+	observeLog func(records string)
+
 	emptyImageCount uint64
 	snapshotCount   uint64
 	lastImageID     history.ImageID
@@ -100,6 +111,8 @@ func startCluster(directory string, options Options) *Cluster {
 		deployment: deployment.Directory(filepath.Join(directory, "deployment")),
 		seeds:      newSeedRandom(options.Seed, 0),
 		network:    simnet.NewNetwork(),
+
+		redundantEpochs: map[string]uint64{},
 	}
 	c.faultPhase, c.endFaultPhase = context.WithCancel(context.Background())
 	description := c.addNodes(options)
@@ -133,7 +146,10 @@ func (c *Cluster) addNodes(options Options) deployment.Description {
 		server := c.newServer(fmt.Sprint("server", index))
 		c.Servers, description.Servers = append(c.Servers, server), append(description.Servers, server.describe())
 	}
-	if options.ReplicaCounts == nil {
+	if options.Topology != nil {
+		c.addMachines(*options.Topology, &description)
+		options.ReplicaCounts = nil
+	} else if options.ReplicaCounts == nil {
 		options.ReplicaCounts = []int{2, 2}
 	}
 	for index, replicaCount := range options.ReplicaCounts {
@@ -158,8 +174,8 @@ func (c *Cluster) allocateAddress() netip.Addr {
 	return netip.AddrFrom4([4]byte{192, 0, 2, byte(c.machines)})
 }
 
-// ListReplicas returns the replicas of all units.
-func (c *Cluster) ListReplicas() []*Node { return slices.Concat(c.Units...) }
+// ListReplicas returns the replicas of all units, and the spares.
+func (c *Cluster) ListReplicas() []*Node { return append(slices.Concat(c.Units...), c.Spares...) }
 
 // ListDaemons returns the unit replicas and the servers.
 func (c *Cluster) ListDaemons() []*Node { return append(c.ListReplicas(), c.Servers...) }

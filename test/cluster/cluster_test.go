@@ -69,6 +69,7 @@ func TestRemovedProtections(t *testing.T) {
 	}{
 		mutation.AbortOnPreempt:          {1, "take-over", "violation of"},
 		mutation.RetirePreemptedKey:      {1, "take-over", "violation of"},
+		lateLoginProtections:             {1, "late-login", "violation of"},
 		mutation.FenceBeforeReissue:      {1, "take-over", "violation of"},
 		mutation.BarOlderAttachments:     {1, "migrate", "violation of single-writer"},
 		mutation.TakeAtOpen:              {1, "take-over", "violation of"},

@@ -38,12 +38,20 @@ func (c *Cluster) newUnitReplica(unitName, name string) *Node {
 	n.beforeExit = func(bool) { n.landings = n.listLandings() }
 	n.run = func(p *Process) error {
 		settings := config.NewUnit()
-		p.Disk.store.SetAccessHook(func(ring.SimulatedAccess) error {
-			p.waitForDisk()
+		p.Disk.store.SetAccessHook(func(access ring.SimulatedAccess) error {
+			if p.waitForDisk(); access.Kind == ring.AccessRemove && p.isAlive() {
+				c.checkErasure(n)
+			}
 			return nil
 		})
 		return p.runDaemon(pki.RoleUnit, &settings, &settings.Node, func(node *daemon.Node) error {
-			settings.FaultResidueSize = settings.Size
+			if settings.FaultResidueSize = unitSize; settings.DiskDirectory != "" {
+				settings.DiskDirectory = p.Disk.directory
+			}
+			node.Machine.WaitForDisk = func() {
+				p.waitForDisk()
+				c.recordCompleteCopy(p.Disk)
+			}
 			return unit.RunOnDisk(p.Context, settings, node, p.Disk.store)
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -255,8 +256,8 @@ func (g *Guest) precedesRestore() bool { return g.restoreCount != g.Image.cluste
 
 // isRevokedDestination reports whether g has not written yet, and the servers have revoked it for its host's silence.
 func (g *Guest) isRevokedDestination() bool {
-	return !g.incomingTime.IsZero() && slices.ContainsFunc(CallUntilSuccess(g.Image.cluster, admin.ListEvents, admin.Empty{}), func(event admin.Event) bool {
-		return event.Subject == g.Image.Name && event.Cause == string(metadata.CauseSilentDestination) &&
+	return !g.incomingTime.IsZero() && slices.ContainsFunc(CallUntilSuccess(g.Image.cluster, admin.ListEvents, admin.ListEventsRequest{}), func(event admin.Event) bool {
+		return event.Subject == g.Image.Name && strings.HasPrefix(event.Cause, string(metadata.CauseSilentDestination)) &&
 			event.Time.Sub(g.incomingTime) >= config.NewServer().LeaseTime.Duration // No run has a lower idle_fence_timeout.
 	})
 }

@@ -33,6 +33,7 @@ type Image struct {
 	cluster     *Cluster
 	random      *rand.Rand
 	granuleSize int
+	isStriped   bool
 	// isShared means that this is one host's part of a shared file. The part begins at partOffset in each region.
 	isShared   bool
 	partOffset int
@@ -83,6 +84,7 @@ func (c *Cluster) createImage() *Image {
 		Name: image.Name, SizeBytes: imageSize, Verifier: uint64(image.ID),
 		IsStriped: image.random.IntN(2) == 0, ExtentSizeBytes: Choose[uint64](image.random, 0, 0, 64<<10),
 	}
+	image.isStriped = request.IsStriped
 	c.LogEvent("create %+v", request)
 	CallUntilSuccess(c, admin.CreateImage, request)
 	return image

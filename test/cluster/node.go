@@ -239,6 +239,9 @@ func (p *Process) Write(records []byte) (int, error) {
 	if !p.isAlive() {
 		return len(records), nil
 	}
+	if observe := p.node.cluster.observeLog; observe != nil {
+		observe(string(records))
+	}
 	return os.Stdout.Write(records)
 }
 

@@ -22,6 +22,7 @@ var Operations = slices.Concat([]Operation{
 	{"partition", partitionNetwork},
 	{"delay-links", delayLinks},
 	{"slow-disk", slowDisk},
+	{"sick-disk", sickenDisk},
 	{"hang-disk", hangDisk},
 	{"hold-queue", holdQueue},
 	{"fill-disk", fillDisk},
@@ -42,6 +43,7 @@ var Operations = slices.Concat([]Operation{
 	{"cancel-migration", cancelMigration},
 	{"reboot-guest", rebootGuest},
 	{"take-over", takeOverFromSilentHost},
+	{"late-login", takeOverDuringLogin},
 	{"read-beside-guest", readBesideGuest},
 	{"share-file", shareFile},
 }, SnapshotOperations)
@@ -52,8 +54,11 @@ const faultPhaseDuration = 40 * time.Second
 func DrawOptions(seed uint64) Options {
 	random := newSeedRandom(seed, 1)
 	idleFenceTimeout := Choose(random, config.NewServer().IdleFenceTimeout, config.NewServer().LeaseTime)
+	configureServer := func(server *config.Server) {
+		server.IdleFenceTimeout, server.Healing.EvictsWithoutSlot = idleFenceTimeout, seed%3 != 0
+	}
 	return Options{
-		Hooks:              deployment.Hooks{ConfigureServer: func(server *config.Server) { server.IdleFenceTimeout = idleFenceTimeout }},
+		Hooks:              deployment.Hooks{ConfigureServer: configureServer},
 		Seed:               seed,
 		ServerCount:        Choose(random, 3, 3, 3, 3, 5),
 		ReplicaCounts:      Choose(random, []int{2}, []int{2, 2}, []int{2, 2}, []int{2, 1}, []int{1, 1}, []int{2, 1, 1, 1, 1}),

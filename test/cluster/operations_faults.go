@@ -108,6 +108,18 @@ func slowDisk(t *Task) {
 	})
 }
 
+// sickenDisk slows or hangs the disk of a replica for long enough that it hands over, or is evicted.
+func sickenDisk(t *Task) {
+	if victim := t.ClaimNode(t.ListReplicas()...); victim != nil {
+		if latency := Choose(t.Random, 100*time.Millisecond, 600*time.Millisecond, 2*time.Second, 0); latency > 0 {
+			defer victim.SlowDisk(latency, 100)()
+		} else {
+			defer victim.HangDisk()()
+		}
+		t.Sleep(8*time.Second + DrawDuration(t.Random, 20*time.Second))
+	}
+}
+
 func holdQueue(t *Task) {
 	if victim := t.ClaimNode(t.ListReplicas()...); victim != nil {
 		defer victim.HoldQueue()()

@@ -90,6 +90,28 @@ func takeOverFromSilentHost(t *Task) {
 	<-done
 }
 
+// takeOverDuringLogin boots a guest on a host whose logins are delayed until another host has taken the image.
+func takeOverDuringLogin(t *Task) {
+	image, host := t.ClaimImage(), Choose(t.Random, t.Hosts...)
+	if image == nil || t.ClaimNode(host.Node) == nil {
+		return
+	}
+	image.StopGuests()
+	host.Kill() // Its next process has no login.
+	host.Start()
+	releaseLogins := t.CutLinks([]*Node{host.Node}, t.ListReplicas())
+	old, err := image.TakeOver(host)
+	if err != nil {
+		releaseLogins()
+		return
+	}
+	go old.Save(image.GetSpan(0, granulesPerRegion))
+	t.Sleep(DrawDuration(t.Random, 500*time.Millisecond))
+	done := t.healInTurn(releaseLogins, t.Partition([]*Node{host.Node}, t.Servers))
+	image.replaceRunningGuest(t.chooseOtherHost(t.Random, host))
+	<-done
+}
+
 // silenceHost cuts host off from the servers for a while, possibly with its writes or their preempt delayed.
 // The result is closed when that has ended.
 func (t *Task) silenceHost(host *Host) <-chan struct{} {
@@ -111,14 +133,19 @@ func (t *Task) silenceHost(host *Host) <-chan struct{} {
 	} else {
 		heal = t.Partition(node, t.Servers)
 	}
+	return t.healInTurn(releaseWrites, heal)
+}
+
+// healInTurn calls each function after a random delay. The result is closed after the second.
+func (t *Task) healInTurn(healFirst, healSecond func()) <-chan struct{} {
 	done := make(chan struct{})
 	firstDelay, secondDelay := DrawDuration(t.Random, 6*time.Second), DrawDuration(t.Random, 6*time.Second)
 	go func() {
 		defer close(done)
 		t.Sleep(firstDelay)
-		releaseWrites()
+		healFirst()
 		t.Sleep(secondDelay)
-		heal()
+		healSecond()
 	}()
 	return done
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -50,13 +51,13 @@ func (c *Cluster) EraseServers() {
 }
 
 // RestoreServers repeats `fencefs server restore` on founder until it succeeds, and starts all servers.
-// Its only flag names the replicas whose disks were replaced, which the fault model allows only beside a current mirror.
+// Its only flag names the replicas whose disks were replaced, which the fault model allows only beside a current mirror, and the targets of rebuilds.
 func (c *Cluster) RestoreServers(founder *Node) {
 	c.restoreCount++
 	WaitUntil(context.Background(), func() bool {
 		var options restore.Options
 		for _, replica := range c.ListReplicas() {
-			if replica.hasReplacedDisk {
+			if replica.hasReplacedDisk || c.isRebuildTarget(replica) {
 				options.LostReplicas = append(options.LostReplicas, replica.Name)
 			}
 		}
@@ -73,12 +74,15 @@ func (c *Cluster) RestoreServers(founder *Node) {
 }
 
 // RunRestore runs `fencefs server restore` without a backup, on a server that is down.
-func (n *Node) RunRestore(options restore.Options) error {
+func (n *Node) RunRestore(options restore.Options) error { return n.RunRestoreOf(nil, options) }
+
+// RunRestoreOf is RunRestore with a backup, unless that is nil.
+func (n *Node) RunRestoreOf(backup io.Reader, options restore.Options) error {
 	runServer, result := n.run, make(chan error)
 	n.run = func(p *Process) error {
 		settings := config.NewServer()
 		result <- p.runDaemon(pki.RoleServer, &settings, &settings.Node, func(node *daemon.Node) error {
-			plan, err := server.Restore(p.Context, settings, node, nil, options)
+			plan, err := server.Restore(p.Context, settings, node, backup, options)
 			n.cluster.LogEvent("restore on %v with %+v: notes %q, error: %v", n, options, plan.Notes, err)
 			return err
 		})
@@ -133,7 +137,7 @@ func (c *Cluster) newEmptyImageRequest() admin.CreateImageRequest {
 }
 
 func (c *Cluster) listImageNames() (names []string) {
-	for _, image := range CallUntilSuccess(c, admin.ListImages, admin.Empty{}) {
+	for _, image := range CallUntilSuccess(c, admin.ListImages, admin.ListImagesRequest{}) {
 		names = append(names, image.Name)
 	}
 	return names

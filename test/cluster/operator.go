@@ -59,6 +59,9 @@ func (c *Cluster) isHealthy() bool {
 		}
 	}
 	status, err := CallAdmin(c, admin.GetStatus, admin.Empty{})
+	if err == nil && status.IsHealthy {
+		c.followReplacements(status)
+	}
 	return err == nil && status.IsHealthy && status.PendingFenceCount == 0
 }
 

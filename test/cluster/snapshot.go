@@ -329,7 +329,7 @@ var noLayersPattern = regexp.MustCompile(`(?m)^fencefs_unit_(layers|layer_pool_u
 
 // checkLayersAreReleased asks the units, because the leader no longer counts the pool of one on which it knows no layer.
 func checkLayersAreReleased(c *Cluster) error {
-	for _, replica := range c.ListReplicas() {
+	for _, replica := range slices.Concat(c.Units...) {
 		WaitUntil(context.Background(), func() bool {
 			metrics, err := replica.sendRequest(http.MethodGet, "/metrics", nil)
 			c.RequireSuccess(err)

@@ -34,15 +34,17 @@ func TestWorkloadsCatchTheOldOwnershipRule(t *testing.T) {
 	for name, test := range map[string]struct {
 		events        string
 		brokenPromise history.Promise
+		goal          bench.Goal
 	}{
-		"tool": {inspectionEvents, history.SingleWriter},
+		"tool": {inspectionEvents, history.SingleWriter, bench.Goal{}},
 		"read before the first write": {
 			`events=[{"at_s": 1, "action": "partition_host_from_servers", "duration_s": 4, "images": 12, "hosts": 2}]`, history.Durability,
+			bench.Goal{BeforeHealing: hasFencedAndTakenOver},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := bench.Options{Directory: t.ArtifactDir(), Progress: t.Output()}
+			options := bench.Options{Directory: t.ArtifactDir(), Progress: t.Output(), Goal: &test.goal}
 			options.Workload = loadSmallWorkload(t, "random-faults", "duration_s=5", "migrations_per_hour=0", "allocations_per_minute=0", "prefill_fraction=1", test.events)
 			options.Machine.Binary = testcluster.BuildBinary(t, "mutation")
 			options.Machine.Environment = []string{mutation.EnvironmentVariable + "=" + string(mutation.TakeAtOpen)}

@@ -65,17 +65,21 @@ func TestSecondaryOfARemovedUnitIsRefusedByItsSuccessor(t *testing.T) {
 	}
 }
 
-// The primary serves, but its reconciliation waits first for its own disk and then for the lost secondary.
+// The primary serves, but its reconciliation waits first for the save of its state and then for the lost secondary.
+// Its store stays readable, because the catch-up copies every block whose durability the replicas had not yet exchanged.
 func TestPrimaryThatWasNeverReconciledGetsTheNextEpoch(t *testing.T) {
-	// A write to the archive would keep a primary whose disk hangs from reaching that state.
+	// A write to the archive would keep a primary that cannot save its state from reaching that state.
 	cluster, primary, secondary := startPair(t, testcluster.WithoutArchive)
 	waitForLogRecord(t, primary, "assuming a role", func() { cluster.RunCLI("unit", "remove-replica", secondary.Name) })
+	cluster.RunCLI("acknowledge", "unit0")
 	cluster.RequireHealthy()
 
 	faults := control.FaultClient{MetricsURL: primary.MetricsURL}
-	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{DiskLatency: control.HungDiskLatency}))
-	waitForLogRecord(t, primary, "waiting for the secondary from now on", func() { cluster.RunCLI("unit", "add-replica", secondary.Name) })
-	waitForLogRecord(t, primary, "lost the secondary", secondary.Kill)
+	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{AreStateSavesHeld: true}))
+	waitForLogRecord(t, primary, "lost the secondary", func() {
+		waitForLogRecord(t, primary, "waiting for the secondary from now on", func() { cluster.RunCLI("unit", "add-replica", secondary.Name) })
+		secondary.Kill()
+	})
 	require.NoError(t, faults.SetFaults(t.Context(), control.Faults{}))
 	cluster.StartNode(secondary)
 	cluster.RequireHealthy()

@@ -82,7 +82,7 @@ func startScenario(t *testing.T, disabledProtection mutation.Protection, unitCou
 	go s.serveProxy(listener)
 	s.StartAll()
 	s.injector = nodefault.NewInjector(s.Cluster.Cluster, rand.New(rand.NewPCG(1, 1)), log.New(t.Output(), "", log.Lmicroseconds), new(nodefault.Timeline),
-		func(context.Context, *localcluster.Node) {})
+		func(context.Context, *localcluster.Node, string) {})
 	s.CreateImage(testImage.String(), config.GiB)
 	return s
 }

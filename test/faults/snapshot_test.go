@@ -33,7 +33,9 @@ func TestSnapshotsKeepTheirContentUnderLoadAndKills(t *testing.T) {
 
 func TestWorkloadCatchesASnapshotThatChanges(t *testing.T) {
 	t.Parallel()
-	options := bench.Options{Directory: t.ArtifactDir(), Progress: t.Output()}
+	// At most 64 writes of each host, its queue depth, can have been issued before the last snapshot.
+	hasLaterWrites := func(counts bench.Counts) bool { return counts.SavedWriteCount > 1000 }
+	options := bench.Options{Directory: t.ArtifactDir(), Progress: t.Output(), Goal: &bench.Goal{BeforeEnd: hasLaterWrites}}
 	options.Workload = loadSmallWorkload(t, "random-faults", "duration_s=2", "migrations_per_hour=0", "allocations_per_minute=0", "prefill_fraction=1",
 		`events=[{"action": "snapshot_images", "images": 16, "duration_s": 0}]`)
 	options.Machine.Binary = testcluster.BuildBinary(t, "mutation")

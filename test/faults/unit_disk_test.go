@@ -20,7 +20,8 @@ func TestStoppedReplicasAndSlowDisks(t *testing.T) {
 		"hung disk":      {1, `events=[{"at_s": 0.5, "action": "hang_unit_disk", "duration_s": 2}]`, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result := runLoadedWorkload(t, bench.Options{UnitReplicaCount: test.replicaCount}, loadSmallWorkload(t, "random-faults", "duration_s=3", "units=1", test.events))
+			options := bench.Options{UnitReplicaCount: test.replicaCount, Goal: &bench.Goal{}} // A late fault keeps its duration.
+			result := runLoadedWorkload(t, options, loadSmallWorkload(t, "random-faults", "duration_s=3", "units=1", test.events))
 			if longest := result.Latency.Sync.Max; longest < test.minStallMilliseconds {
 				t.Errorf("the longest sync took %v ms, expected at least %v", longest, test.minStallMilliseconds)
 			}

@@ -44,21 +44,27 @@ func runLoadedWorkload(t *testing.T, options bench.Options, w *workload.Workload
 	return result
 }
 
+func hasFencedAndTakenOver(counts bench.Counts) bool {
+	return counts.TakeoverCount > 0 && counts.FenceCount > 0
+}
+
 func TestHostDeathInStorm(t *testing.T) {
-	result := runWorkload(t, "host-death-in-storm", "duration_s=5", `events=[
+	options := bench.Options{Goal: &bench.Goal{BeforeHealing: hasFencedAndTakenOver}}
+	result := runLoadedWorkload(t, options, loadSmallWorkload(t, "host-death-in-storm", "duration_s=5", `events=[
 		{"at_s": 1, "action": "migration_storm", "images": 6, "hosts": 2},
-		{"at_s": 1, "action": "kill_host", "images": 6, "hosts": 2}]`)
+		{"at_s": 1, "action": "kill_host", "images": 6, "hosts": 2}]`))
 	if result.Latency.Takeover.Count == 0 || result.FenceCount == 0 {
 		t.Fatalf("%d takeovers and %d fences, expected both", result.Latency.Takeover.Count, result.FenceCount)
 	}
 }
 
 // The pause names no image count, because a migration that gathers images on the victim would wait for
-// the end of the stall, and so delay the pause. The stall lasts as long as the preset's, to include the fence.
+// the end of the stall, and so delay the pause. The stall lasts as long as the preset's, and until the fence.
 func TestHostPauseWithQueuedWrites(t *testing.T) {
-	result := runWorkload(t, "host-pause-with-queued-writes", "duration_s=11", `events=[
+	options := bench.Options{Goal: &bench.Goal{BeforeHealing: func(counts bench.Counts) bool { return counts.AbortedCommandCount > 0 }}}
+	result := runLoadedWorkload(t, options, loadSmallWorkload(t, "host-pause-with-queued-writes", "duration_s=11", `events=[
 		{"at_s": 1, "action": "stall_unit_queue", "count": 2, "duration_s": 8},
-		{"at_s": 2, "action": "pause_host", "duration_s": 8, "hosts": 2}]`)
+		{"at_s": 2, "action": "pause_host", "duration_s": 8, "hosts": 2}]`))
 	if result.AbortedCommandCount == 0 {
 		t.Fatal("no queued command was aborted")
 	}

@@ -73,7 +73,11 @@ func formatURL(agent *localcluster.Node) string { return "nbd+unix:///disk?socke
 
 // createScenario returns a cluster whose image has a file system, without a guest.
 func createScenario(t *testing.T, format string) *scenario {
-	s := &scenario{t: t, format: format, cluster: testcluster.Start(t, testcluster.Options{AgentCount: 2})}
+	return createScenarioWithOptions(t, format, testcluster.Options{AgentCount: 2})
+}
+
+func createScenarioWithOptions(t *testing.T, format string, options testcluster.Options) *scenario {
+	s := &scenario{t: t, format: format, cluster: testcluster.Start(t, options)}
 	s.image = guest.BuildImage(t, guest.Linux612, guest.Contents{Modules: []string{"crc32c_generic", "ext4"}})
 	s.socketPath = s.cluster.Agents[0].NBDSocket + ".m"
 	s.cluster.CreateImage("disk", 512*config.MiB)
@@ -208,6 +212,7 @@ func (s *scenario) checkFileSystem() {
 }
 
 func TestLiveMigration(t *testing.T) {
+	t.Parallel()
 	for _, format := range []string{"raw", "qcow2"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()

@@ -18,7 +18,7 @@ func TestVhostUserDisksWithACommonPrefixHaveDistinctSerialNumbers(t *testing.T) 
 	for index, name := range []string{"short", "customer-1234-vm-567-a", "customer-1234-vm-567-b"} {
 		cluster.CreateImage(name, config.MiB)
 		path := strings.TrimSpace(cluster.RunCLI("agent", "attach", name, "--config", agent.ConfigPath))
-		arguments = append(arguments, "-chardev", fmt.Sprintf("socket,id=disk%d,reconnect=1,path=%s", index, path), "-device", fmt.Sprint("vhost-user-blk-pci,chardev=disk", index))
+		arguments = append(arguments, "-chardev", testcluster.FormatVhostChardev(fmt.Sprint("disk", index), path), "-device", fmt.Sprint("vhost-user-blk-pci,chardev=disk", index))
 	}
 	machine := guest.Start(t, guest.BuildImage(t, guest.Linux612, guest.Contents{}), guest.Options{MemoryMiB: 256, Arguments: arguments})
 	for range 2 {

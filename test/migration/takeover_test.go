@@ -21,6 +21,7 @@ while [ $(cat /expected/count) -lt $target ]; do [ ! -e /expected/failed ]; slee
 // TestTakeoverKeepsEverySyncedFile starts a guest on another host while its first copy,
 // whose host has lost only the servers, still writes to the units.
 func TestTakeoverKeepsEverySyncedFile(t *testing.T) {
+	t.Parallel()
 	for _, format := range []string{"raw", "qcow2"} {
 		t.Run(format, func(t *testing.T) {
 			t.Parallel()

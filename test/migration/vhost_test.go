@@ -41,7 +41,7 @@ const blockedMonitorTimeout = 2 * time.Second
 func formatVhostArguments(socketPath string) []string {
 	return []string{
 		"-object", "memory-backend-memfd,id=memory,share=on,size=" + memorySize, "-machine", "memory-backend=memory",
-		"-chardev", "socket,id=disk,reconnect=1,path=" + socketPath, "-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=disk,num-queues=%d", vhostDeviceID, vhostQueueCount),
+		"-chardev", testcluster.FormatVhostChardev("disk", socketPath), "-device", fmt.Sprintf("vhost-user-blk-pci,id=%s,chardev=disk,num-queues=%d", vhostDeviceID, vhostQueueCount),
 	}
 }
 

@@ -113,7 +113,7 @@ func (n *network) verifyGuests(guests ...*testcluster.Guest) {
 }
 
 func (n *network) requireNoFence() {
-	for _, event := range testcluster.CallAdmin(n.Cluster, admin.ListEvents, admin.Empty{}) {
+	for _, event := range testcluster.CallAdmin(n.Cluster, admin.ListEvents, admin.ListEventsRequest{}) {
 		if event.Kind == "fence" {
 			n.t.Errorf("%s was fenced: %s", event.Subject, event.Cause)
 		}

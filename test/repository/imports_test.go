@@ -22,10 +22,10 @@ const (
 // layers assigns every directory tree to a layer, lowest first.
 // A package imports only from its own layer and lower ones.
 var layers = []struct{ name, trees string }{
-	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/eventloop internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/wait"},
+	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/cpucache internal/eventloop internal/fairness internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/throttle internal/wait internal/yield"},
 	{"wire", "internal/iscsi internal/nbd internal/nfs internal/oncrpc internal/scsi internal/vhostuser internal/virtio"},
 	{"library", "client internal/extentio internal/history internal/metadata internal/replication internal/retention"},
-	{"node support", "internal/admin internal/config internal/daemon"},
+	{"node support", "api internal/admin internal/config internal/daemon"},
 	{"daemon", "internal/agent internal/server internal/unit"},
 	{"command", "cmd internal/bench internal/cli internal/deployment internal/localcluster internal/top internal/transfer"},
 	{"development", "internal/pki/pkitest internal/replication/replicationtest internal/require internal/simnet internal/testcluster internal/unit/unittest packaging test tools"},

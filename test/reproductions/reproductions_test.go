@@ -115,12 +115,16 @@ func getScriptDirectory(t *testing.T) string {
 	return directory
 }
 
-// runIsolated runs a program in its own network and mount namespaces.
+// runIsolated runs a program in its own network and mount namespaces, and on its own disk.
 func runIsolated(t *testing.T, arguments ...string) outcome {
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log")) // A pipe would stay open in the script's daemons.
 	require.NoError(t, err)
-	wrapper := []string{"--net", "--mount", "sh", "-c", `ip link set lo up && echo started && exec "$@"`, "sh", "timeout", scriptTimeout}
-	command, directory := exec.Command("unshare", append(wrapper, arguments...)...), getScriptDirectory(t)
+	mountPoint, err := os.MkdirTemp("", "s") // Not t.TempDir: the paths of sockets must be short, and open to other users.
+	require.NoError(t, err)
+	defer func() { require.NoError(t, os.Remove(mountPoint)) }()
+	directory := getScriptDirectory(t)
+	wrapper := []string{"--net", "--mount", filepath.Join(directory, "isolate.sh"), mountPoint, "timeout", scriptTimeout}
+	command := exec.Command("unshare", append(wrapper, arguments...)...)
 	command.Dir, command.Stdout, command.Stderr = "../..", logFile, logFile
 	command.Env = append(command.Environ(), "PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+directory+":"+filepath.Join(directory, "kernel"))
 	runError := command.Run()

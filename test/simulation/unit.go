@@ -169,7 +169,7 @@ func (r *replica) configure(request configuration) error {
 	if err := r.assignRole(request.epoch, request.isPrimary); err != nil {
 		return err
 	}
-	r.abortCommands(r.disk.keys.Reconcile(request.grants, request.highestKey))
+	r.abortCommands(r.disk.keys.Reconcile(request.grants, nil, request.highestKey))
 	r.reconciledTerm = request.term
 	return nil
 }

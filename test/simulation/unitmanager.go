@@ -50,7 +50,7 @@ func startUnitManager(l *leader, u *unit) *unitManager {
 
 func (m *unitManager) runRound(driver *fence.Driver) error {
 	if deferral, found := fence.PlanDeferral(m.leader.state, m.unit.id); found {
-		if err := m.Propose(context.Background(), deferral); err != nil {
+		if err := submit(m.leader, m.task, deferral); err != nil {
 			return err
 		}
 	}
@@ -157,11 +157,13 @@ func (m *unitManager) Flush(context.Context) error {
 	return err
 }
 
-// WaitForOtherUnits times out at once, because safety must not depend on the length of a lease.
-func (m *unitManager) WaitForOtherUnits(context.Context, []base.Key) error { return nil }
+// Confirm waits for no other unit, because safety must not depend on the length of a lease.
+func (m *unitManager) Confirm(_ context.Context, command metadata.ConfirmFence) error {
+	return submit(m.leader, m.task, command)
+}
 
 func (m *unitManager) ReadIndex(context.Context) error { return m.leader.readIndex(m.task) }
 
-func (m *unitManager) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
+func (m *unitManager) Activate(_ context.Context, command metadata.ActivateUnit) error {
 	return submit(m.leader, m.task, command)
 }

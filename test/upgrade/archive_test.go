@@ -32,6 +32,8 @@ func TestUpgradeStartsTheArchiveAndRollsAnEarlierBackupForward(t *testing.T) {
 		guest.WaitForProgress()
 		guest.Stop()
 	}
+	waitUntilDetached(t, c.CLI, "earlier")
+	waitUntilDetached(t, c.CLI, "later")
 
 	c.restoreServers(backupPath)
 	for _, guest := range guests {
@@ -102,6 +104,7 @@ func TestUpgradeOfAFullPoolStartsTheArchiveAfterADeletion(t *testing.T) {
 	guest := c.startGuest("host1", "later", 1)
 	guest.WaitForProgress()
 	guest.Stop()
+	waitUntilDetached(t, c.CLI, "later")
 
 	c.restoreServers()
 	guest.VerifyAll(c.findNode("host0").NBDSocket)

@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
+	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 const singleCopyWarning = "only one copy"
@@ -50,8 +52,18 @@ func (c *cluster) requireConverted(name string) {
 	}
 }
 
+// warnsOnlyOfUnconvertedUnits reports whether status has that warning exactly if a unit needs it, and no other.
+func warnsOnlyOfUnconvertedUnits(status admin.Status) bool {
+	hasLogEngine := func(replica admin.UnitReplica) bool { return replica.Engine == admin.LogEngine }
+	warnings := testcluster.ListClusterWarnings(status)
+	if !slices.ContainsFunc(status.Units, func(unit admin.Unit) bool { return slices.ContainsFunc(unit.Replicas, hasLogEngine) }) {
+		return len(warnings) == 0
+	}
+	return len(warnings) == 1 && strings.Contains(warnings[0], "`fencefs unit convert`")
+}
+
 func (c *cluster) verifyGuests(guests []*testcluster.Guest) {
-	c.waitForStatus("it has no warning", func(status admin.Status) bool { return len(status.Warnings) == 0 })
+	c.waitForStatus("it warns only of unconverted units", warnsOnlyOfUnconvertedUnits)
 	for _, guest := range guests {
 		guest.WaitForProgress()
 		guest.VerifyAll(c.findNode("host0").NBDSocket)
@@ -92,6 +104,19 @@ func (c *cluster) killNode(name string) {
 	c.startNode(c.CLI, name)
 }
 
+// holdStateSaves keeps the replicas of a unit from saving their state, which precedes each replacement of a store.
+func (c *cluster) holdStateSaves(unitName string) (release func()) {
+	replicas := c.getUnit(unitName).Replicas
+	setHeld := func(isHeld bool) {
+		for _, replica := range replicas {
+			faults := control.FaultClient{MetricsURL: c.findNode(replica.Name).MetricsURL}
+			require.NoError(c.t, faults.SetFaults(c.t.Context(), control.Faults{AreStateSavesHeld: isHeld}))
+		}
+	}
+	setHeld(true)
+	return func() { setHeld(false) }
+}
+
 // Each victim is killed once in each step of the conversion that the test observes.
 func TestConversionSurvivesKills(t *testing.T) {
 	t.Parallel()
@@ -103,7 +128,8 @@ func TestConversionSurvivesKills(t *testing.T) {
 			}
 			t.Run(fmt.Sprint(method, victim), func(t *testing.T) {
 				t.Parallel()
-				c, guests := startUpgradedCluster(t, binary, method[0])
+				c, guests := startUpgradedCluster(t, binary, method[0], "--fault-injection")
+				releaseConversion := sync.OnceFunc(c.holdStateSaves("unit0")) // Otherwise it can end before the first status.
 				arguments := append([]string{"unit", "convert", "unit0"}, method[1:]...)
 				command := c.StartCLI(arguments...)
 				command.WaitForOutput("unit0: ")
@@ -113,9 +139,10 @@ func TestConversionSurvivesKills(t *testing.T) {
 					c.waitForStatus("the conversion advances", func(status admin.Status) bool {
 						unit := status.Units[0]
 						step := unit.Conversion.Step
-						if isRunning = step != ""; !isRunning || killedSteps[step] || strings.HasPrefix(step, "waiting") {
+						if isRunning = step != ""; !isRunning || killedSteps[step] || strings.HasPrefix(step, "waiting") && len(killedSteps) > 0 {
 							return !isRunning
 						}
+						releaseConversion()
 						killedSteps[step] = true
 						name := status.Leader
 						for _, replica := range unit.Replicas {

@@ -24,8 +24,7 @@ func TestBackupOfTheEarlierReleaseIsRestored(t *testing.T) {
 	}
 	guest.Stop()
 	earlier := testcluster.NewCLI(t, binary, "FENCEFS_CONFIG="+c.AdminConfigPath)
-	// The restore would revoke an attachment that is still closing.
-	testcluster.WaitUntil(t, "the image has no holder", func() bool { return !strings.Contains(earlier.RunCLI("image", "list"), "host0") })
+	waitUntilDetached(t, earlier, "vm")
 	earlier.RunCLI("backup", backupPath)
 	for _, name := range serverNames {
 		c.stopNode(name)

@@ -146,8 +146,14 @@ func (c *cluster) upgradeNode(name string) {
 
 func (c *cluster) waitForStatus(description string, condition func(admin.Status) bool) {
 	c.t.Helper()
+	var status admin.Status
+	defer func() {
+		if c.t.Failed() {
+			c.t.Logf("the last status had the warnings %q", status.Warnings)
+		}
+	}()
 	testcluster.WaitUntil(c.t, description, func() bool {
-		var status admin.Status
+		status = admin.Status{}
 		output, _ := c.TryCLI("status", "--json")
 		return json.NewDecoder(strings.NewReader(output)).Decode(&status) == nil && condition(status)
 	})
@@ -163,4 +169,10 @@ func (c *cluster) waitForNewestVersion() {
 func (c *cluster) startGuest(host, imageName string, seed uint64) *testcluster.Guest {
 	c.RunCLI("image", "create", imageName, "--size=512MiB", "--extent-size=64KiB")
 	return testcluster.StartGuest(c.t, c.findNode(host).NBDSocket, imageName, seed)
+}
+
+// waitUntilDetached waits for the end of a stopped guest's attachment, which a restore would revoke. The image has no holder before that.
+func waitUntilDetached(t testing.TB, cli testcluster.CLI, imageName string) {
+	t.Helper()
+	testcluster.WaitUntil(t, imageName+" has no attachment", func() bool { return !strings.Contains(cli.RunCLI("image", "info", imageName), "Attachment:") })
 }

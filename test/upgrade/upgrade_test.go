@@ -44,8 +44,8 @@ func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 			for _, guest := range guests {
 				guest.VerifyAll(c.findNode("host0").NBDSocket)
 			}
-			c.waitForStatus("it has a history and no warning", func(status admin.Status) bool {
-				return status.History != base.NoHistoryID && len(status.Warnings) == 0
+			c.waitForStatus("it has a history, and warns only of unconverted units", func(status admin.Status) bool {
+				return status.History != base.NoHistoryID && warnsOnlyOfUnconvertedUnits(status)
 			})
 			c.RunCLI("check")
 		})

@@ -1,6 +1,6 @@
 // Command compare runs fencefs and its peers alternately on the same work and
 // the same cores, and prints each one's saved writes per second and per
-// CPU-second. docs/performance.md describes the method.
+// CPU-second. journal/earlier-figures.md describes the method.
 package main
 
 import (

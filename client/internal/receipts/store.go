@@ -28,10 +28,14 @@ type content struct {
 
 // slot alternates between two receipts, so that a kill during an update leaves the earlier one intact.
 type slot struct {
-	unit        base.UnitID // 0 if the slot is free.
-	activeIndex atomic.Uint32
-	receipts    [2]base.FlushReceipt
+	unit base.UnitID // 0 if the slot is free.
+	// state is the index of the active receipt, plus isInheritedFlag.
+	state    atomic.Uint32
+	receipts [2]base.FlushReceipt
 }
+
+// isInheritedFlag marks a receipt from before a restore. It is evidence until the unit has served this history, whose counters may be lower.
+const isInheritedFlag = 2
 
 // Unit holds the latest receipt of one unit. It is safe for concurrent use.
 type Unit struct {
@@ -39,20 +43,42 @@ type Unit struct {
 	slot  *slot
 }
 
-// GetReceipt returns the latest receipt.
+// GetReceipt returns the latest receipt of this history.
 func (u *Unit) GetReceipt() base.FlushReceipt {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.slot.receipts[u.slot.activeIndex.Load()%2]
+	return u.getReceiptLocked()
 }
 
-// RaiseReceipt stores receipt, unless u has a later one.
+func (u *Unit) getReceiptLocked() base.FlushReceipt {
+	if state := u.slot.state.Load(); state&isInheritedFlag == 0 {
+		return u.slot.receipts[state%2]
+	}
+	return base.FlushReceipt{}
+}
+
+// getEvidence is GetReceipt that also returns an inherited receipt.
+func (u *Unit) getEvidence() base.FlushReceipt {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.slot.receipts[u.slot.state.Load()%2]
+}
+
+// RaiseReceipt stores receipt, unless u has a later one of this history.
 func (u *Unit) RaiseReceipt(receipt base.FlushReceipt) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	index := u.slot.activeIndex.Load() % 2
-	u.slot.receipts[1-index] = u.slot.receipts[index].Latest(receipt)
-	u.slot.activeIndex.Store(1 - index)
+	index := 1 - u.slot.state.Load()%2
+	u.slot.receipts[index] = u.getReceiptLocked().Latest(receipt)
+	u.slot.state.Store(index)
+}
+
+// detachSlot returns the slot of u, which later calls on u do not affect.
+func (u *Unit) detachSlot() (detached *slot) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	detached, u.slot = u.slot, new(slot)
+	return detached
 }
 
 // Store holds the receipts of all units. The zero value is empty and has no file. It is safe for concurrent use.
@@ -122,7 +148,7 @@ func (s *Store) ListWitnesses() (witnesses []companion.FlushWitness) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, unit := range s.units {
-		receipt := unit.GetReceipt()
+		receipt := unit.getEvidence()
 		witnesses = append(witnesses, companion.FlushWitness{Unit: uint32(id), FlushCounter: uint64(receipt.Counter), FlushSignature: receipt.Signature})
 	}
 	return witnesses
@@ -144,6 +170,17 @@ func (s *Store) SetKey(key base.Key) {
 	}
 }
 
+// EndHistory follows a restore. Only ListWitnesses still returns the receipts, and the earlier results of GetUnit no longer affect s.
+func (s *Store) EndHistory() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, unit := range s.units {
+		inherited := unit.detachSlot()
+		inherited.state.Or(isInheritedFlag)
+		s.units[id] = &Unit{slot: inherited}
+	}
+}
+
 // Clear forgets the key and the receipts. The earlier results of GetUnit no longer affect s.
 func (s *Store) Clear() {
 	s.mutex.Lock()
@@ -157,9 +194,7 @@ func (s *Store) Clear() {
 
 func (s *Store) detachUnits() {
 	for _, unit := range s.units {
-		unit.mutex.Lock()
-		unit.slot = new(slot)
-		unit.mutex.Unlock()
+		unit.detachSlot()
 	}
 	clear(s.units)
 }

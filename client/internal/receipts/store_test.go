@@ -21,7 +21,12 @@ func TestNextProcessInheritsTheReceipts(t *testing.T) {
 	}{
 		"restart": {func(*Store) {}, bootID, 7, latest},
 		"reboot":  {func(*Store) {}, bootid.ID{2}, 0, nil},
-		"restore": {(*Store).Clear, bootID, 0, nil},
+		"restore": {(*Store).EndHistory, bootID, 7, latest},
+		"login after a restore": {func(s *Store) {
+			s.EndHistory()
+			s.GetUnit(3).RaiseReceipt(base.FlushReceipt{Counter: 2, Signature: 20})
+		}, bootID, 7, []companion.FlushWitness{{Unit: 3, FlushCounter: 2, FlushSignature: 20}}},
+		"unknown history": {(*Store).Clear, bootID, 0, nil},
 		"too many units": {func(s *Store) {
 			for id := range base.UnitID(companion.MAX_UNIT_COUNT) {
 				s.GetUnit(id + 4)

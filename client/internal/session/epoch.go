@@ -70,6 +70,8 @@ func (e *Epoch) GetLayout(id base.FileID, stateID nfsclient.StateID, plan nfscli
 		err = fmt.Errorf("LAYOUTGET returned no extent at offset %d", plan.Range.Start)
 	case granted.Key != e.Key:
 		err = fmt.Errorf("layout is for key %v: %w", granted.Key, companion.ERR_KEY_REVOKED)
+	default:
+		e.logInAtNewUnits(granted.Extents)
 	}
 	return granted, err
 }

@@ -26,18 +26,16 @@ var ErrHostRefused = fmt.Errorf("%w: this host was removed from the cluster", fs
 
 // Config has the fields of client.Config that a Manager needs.
 type Config struct {
-	Instance        string
-	DisableDirectIO bool
-	DialUnit        func(ctx context.Context, network, address string) (net.Conn, error)
-	Logger          *slog.Logger
+	Instance string
+	DialUnit func(ctx context.Context, network, address string) (net.Conn, error)
+	Logger   *slog.Logger
 }
 
 // Manager holds the current Epoch of a client. It is safe for concurrent use.
 type Manager struct {
-	config     Config
-	lifetime   context.Context
-	background sync.WaitGroup
-	receipts   receipts.Store
+	config   Config
+	lifetime context.Context
+	receipts receipts.Store
 
 	// Set by Join.
 	connection  *nfsclient.Connection
@@ -63,10 +61,7 @@ func (m *Manager) Join(ctx context.Context, connection *nfsclient.Connection, re
 }
 
 // Close follows the end of the Manager's lifetime, and of every call of StartEpoch.
-func (m *Manager) Close() error {
-	m.background.Wait()
-	return m.receipts.Close()
-}
+func (m *Manager) Close() error { return m.receipts.Close() }
 
 // GetEpoch returns the newest epoch, which may be revoked. It is nil until Join has succeeded.
 func (m *Manager) GetEpoch() *Epoch {
@@ -130,8 +125,6 @@ func (m *Manager) StartEpoch(ctx context.Context) error {
 	m.receipts.SetKey(key)
 	if next := m.publishEpoch(server, key); server.IsExpired() {
 		next.Revoke(nfsclient.ErrSessionExpired)
-	} else if !m.config.DisableDirectIO {
-		m.background.Go(next.connectAllUnits)
 	}
 	return nil
 }
@@ -157,10 +150,10 @@ func (m *Manager) DescribeKey() (key base.Key, witnesses []companion.FlushWitnes
 	return key, m.receipts.ListWitnesses()
 }
 
-// ForgetUnits follows a restore of the cluster. The ids and receipts of the units are its predecessor's.
+// ForgetUnits follows a restore of the cluster. It keeps their receipts for StartEpoch, since the restore may have used an old disk.
 func (m *Manager) ForgetUnits() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clear(m.units)
-	m.receipts.Clear()
+	m.receipts.EndHistory()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
+	"github.com/fencefs/fencefs/internal/fairness"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/mutation"
@@ -46,8 +48,8 @@ const (
 // and that no command of the current epoch can be outstanding there.
 var ErrUnreachable = fmt.Errorf("%w: unit is unreachable from this host", retry.ErrTransient)
 
-// errWrongUnit is the cause of a login that led to another logical unit.
-var errWrongUnit = errors.New("the login reached another logical unit")
+// errUnusableUnit is the cause of a login that has succeeded, but permits no direct I/O.
+var errUnusableUnit = errors.New("this host cannot use the logical unit")
 
 // unit is what the client remembers about a unit across epochs.
 type unit struct {
@@ -55,6 +57,7 @@ type unit struct {
 	lastSession   atomic.Pointer[initiator.Session]
 	isUnreachable atomic.Bool
 	isThirdParty  atomic.Bool
+	flows         fairness.Tracker // Of the files.
 }
 
 func (m *Manager) getUnit(id base.UnitID) *unit {
@@ -75,16 +78,20 @@ type nexus struct {
 	unit  *unit
 
 	mutex   sync.Mutex
-	attempt *loginAttempt // The newest, running or not.
+	attempt *loginAttempt // The newest, running or not. It is nil before the first, and after a logout.
+	isIdle  bool          // No file has needed the unit since the last LogOutOfIdleUnits.
 
 	// Owned by the running attempt.
 	parameters       *companion.UnitLogin
-	isKeyConfirmed   bool
+	isKeyConfirmed   bool // Commands may have been sent.
+	isRegistered     bool // It is cleared before a logout.
 	unreachableSince time.Time
 }
 
 type loginAttempt struct {
 	reachedByServer chan struct{} // Closed once the server has said that the unit answers.
+	// isAuthenticated proves that this host reaches the unit, even if the login then times out behind a slow disk.
+	isAuthenticated atomic.Bool
 	done            chan struct{}
 	session         *initiator.Session
 	err             error
@@ -110,25 +117,10 @@ func (e *Epoch) getNexus(id base.UnitID) *nexus {
 	return e.nexuses[id]
 }
 
-// connectAllUnits logs in ahead of need, which keeps registration out of the first write to an image.
-// It takes one unit at a time, or hosts that start together would send the leader hosts × units requests at once.
-func (e *Epoch) connectAllUnits() {
-	units, err := e.Server.Companion.GetUnits(e.Lifetime, e.Server.ClientID, e.Key, 0)
-	e.CheckRevocation(err)
-	for _, parameters := range units {
-		select {
-		case <-e.getNexus(base.UnitID(parameters.Unit)).startLogin(&parameters).done:
-		case <-time.After(unitSilenceTimeout):
-		case <-e.Lifetime.Done():
-			return
-		}
-	}
-}
-
 // GetUnitSession returns a live session to a unit, making at most one attempt to log in.
 func (e *Epoch) GetUnitSession(id base.UnitID) (*initiator.Session, error) {
 	x := e.getNexus(id)
-	attempt := x.startLogin(nil)
+	attempt := x.startLogin()
 	if x.unit.isUnreachable.Load() {
 		return nil, ErrUnreachable // The attempt goes on as a probe.
 	}
@@ -142,7 +134,7 @@ func (e *Epoch) IsThirdParty(id base.UnitID) bool { return e.manager.getUnit(id)
 // WaitForSettlement waits for one attempt to log in at a unit. If only this host fails to
 // reach the unit while isUrgent holds, it settles the old session by retiring the key.
 func (e *Epoch) WaitForSettlement(id base.UnitID, isUrgent func() bool) {
-	attempt := e.getNexus(id).startLogin(nil)
+	attempt := e.getNexus(id).startLogin()
 	select {
 	case <-attempt.reachedByServer:
 	case <-attempt.done:
@@ -152,7 +144,7 @@ func (e *Epoch) WaitForSettlement(id base.UnitID, isUrgent func() bool) {
 		case <-attempt.done:
 			return
 		case <-time.After(urgentLoginTimeout):
-			if isUrgent() {
+			if !attempt.isAuthenticated.Load() && isUrgent() {
 				e.Revoke(ErrUnreachable)
 			}
 		}
@@ -160,41 +152,38 @@ func (e *Epoch) WaitForSettlement(id base.UnitID, isUrgent func() bool) {
 }
 
 // startLogin returns the current attempt, or starts one if that has failed.
-// parameters are fetched unless they are given.
-func (x *nexus) startLogin(parameters *companion.UnitLogin) *loginAttempt {
+func (x *nexus) startLogin() *loginAttempt {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.attempt == nil || x.attempt.hasFailed() {
+	if x.isIdle = false; x.attempt == nil || x.attempt.hasFailed() {
 		attempt := &loginAttempt{reachedByServer: make(chan struct{}), done: make(chan struct{})}
 		x.attempt = attempt
 		go func() {
 			defer close(attempt.done)
-			attempt.session, attempt.err = x.connect(parameters, attempt.reachedByServer)
+			attempt.session, attempt.err = x.connect(attempt)
 			x.epoch.CheckRevocation(attempt.err)
 		}()
 	}
 	return x.attempt
 }
 
-func (x *nexus) connect(parameters *companion.UnitLogin, reachedByServer chan<- struct{}) (*initiator.Session, error) {
-	var lookupError error
-	if parameters == nil {
-		parameters, lookupError = x.fetchParameters(x.epoch.Lifetime)
-	}
+func (x *nexus) connect(attempt *loginAttempt) (*initiator.Session, error) {
+	parameters, lookupError := x.fetchParameters(x.epoch.Lifetime)
 	x.parameters = cmp.Or(parameters, x.parameters)
 	if lookupError == nil {
-		close(reachedByServer)
+		close(attempt.reachedByServer)
 	} else if x.parameters == nil || !errors.Is(lookupError, retry.ErrTransient) {
 		return nil, lookupError
 	}
 	startTime := time.Now()
-	session, err := x.logIn()
+	session, err := x.logIn(attempt)
 	if err != nil {
-		x.recordLoginFailure(startTime, lookupError == nil, err)
+		isSlow := attempt.isAuthenticated.Load() && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF))
+		x.recordLoginFailure(startTime, lookupError == nil && !isSlow, err)
 		return nil, fmt.Errorf("%w: unit %d: %w", retry.ErrTransient, x.id, err)
 	}
 	err = x.establishKey(session)
-	if errors.Is(err, errWrongUnit) {
+	if errors.Is(err, errUnusableUnit) {
 		x.recordLoginFailure(startTime, lookupError == nil, err)
 	} else {
 		x.unreachableSince = time.Time{}
@@ -224,30 +213,33 @@ func (x *nexus) fetchParameters(ctx context.Context) (*companion.UnitLogin, erro
 }
 
 // logIn opens a session that ends with the epoch.
-func (x *nexus) logIn() (*initiator.Session, error) {
+func (x *nexus) logIn(attempt *loginAttempt) (*initiator.Session, error) {
 	ctx, cancel := context.WithCancelCause(x.epoch.Lifetime)
 	defer cancel(nil)
 	if len(x.parameters.Portals) > 1 {
 		go x.cancelOnPromotion(ctx, x.parameters.Portals[0], cancel)
 	}
 	leaderReceipt := base.FlushReceipt{Counter: base.FlushCounter(x.parameters.FlushCounter), Signature: x.parameters.FlushSignature}
+	receipt, storeReceipt := cmp.Or(x.unit.receipts.GetReceipt(), leaderReceipt), x.unit.receipts.RaiseReceipt
 	if len(x.parameters.ChapSecret) == 0 { // Only the cluster's own units have a secret for each host.
+		receipt, storeReceipt = base.FlushReceipt{}, nil // See startStamping.
 		ctx = pathmtu.WithoutProbe(ctx)
 		x.unit.isThirdParty.Store(true)
 	}
 	session, err := initiator.Login(ctx, initiator.Config{
-		InitiatorName:     x.parameters.InitiatorName,
-		TargetName:        x.parameters.TargetName,
-		Portals:           x.parameters.Portals,
-		LUN:               uint16(x.parameters.Lun),
-		ISID:              iscsi.NewISID(x.epoch.Key),
-		CHAP:              initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
-		Responder:         x.getResponder(),
-		FlushReceipt:      cmp.Or(x.unit.receipts.GetReceipt(), leaderReceipt),
-		StoreFlushReceipt: x.unit.receipts.RaiseReceipt,
-		LeaderReceipt:     leaderReceipt,
-		SilenceTimeout:    unitSilenceTimeout,
-		Dial:              x.epoch.manager.config.DialUnit,
+		InitiatorName:         x.parameters.InitiatorName,
+		TargetName:            x.parameters.TargetName,
+		Portals:               x.parameters.Portals,
+		LUN:                   uint16(x.parameters.Lun),
+		ISID:                  iscsi.NewISID(x.epoch.Key),
+		CHAP:                  initiator.CHAP{Name: x.parameters.ChapName, Secret: string(x.parameters.ChapSecret)},
+		Responder:             x.getResponder(),
+		ObserveAuthentication: func() { attempt.isAuthenticated.Store(true) },
+		FlushReceipt:          receipt,
+		StoreFlushReceipt:     storeReceipt,
+		LeaderReceipt:         leaderReceipt,
+		SilenceTimeout:        unitSilenceTimeout,
+		Dial:                  x.epoch.manager.config.DialUnit,
 	})
 	if err != nil {
 		return nil, err
@@ -291,11 +283,11 @@ func (x *nexus) cancelOnPromotion(ctx context.Context, primary string, cancel co
 // login has ended the commands of earlier sessions, so registering again revives none.
 func (x *nexus) establishKey(session *initiator.Session) error {
 	ctx, key, server := x.epoch.Lifetime, x.epoch.Key, x.epoch.Server
-	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
+	if mutation.IsDisabled(mutation.RetirePreemptedKey) || mutation.IsDisabled(mutation.ConfirmRegistration) {
 		return session.Register(ctx, key)
 	}
 	// A standalone fencefs unit can be a third-party unit too. Only the cluster's own units give a host a secret.
-	if x.isKeyConfirmed && !session.IsThirdParty() && len(x.parameters.ChapSecret) > 0 {
+	if x.isRegistered && !session.IsThirdParty() && len(x.parameters.ChapSecret) > 0 {
 		// This also clears the unit attentions of a new session.
 		return session.ExecuteRetrying(ctx, &new(extentio.CommandList).AddKeyCheck(x.id)[0].Command)
 	}
@@ -308,7 +300,12 @@ func (x *nexus) establishKey(session *initiator.Session) error {
 	if err := server.Companion.ConfirmKey(ctx, server.ClientID, key); err != nil {
 		return fmt.Errorf("confirm key %v: %w", key, err)
 	}
-	x.isKeyConfirmed = true
+	if x.unit.isThirdParty.Load() {
+		if err := x.startStamping(session); err != nil {
+			return err
+		}
+	}
+	x.isKeyConfirmed, x.isRegistered = true, true
 	return nil
 }
 
@@ -325,7 +322,7 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 	if err == nil && !slices.ContainsFunc(scsi.ListUnitDesignators(page), func(candidate scsi.Designator) bool {
 		return uint32(candidate.Type) == uint32(volume.DesignatorType) && bytes.Equal(candidate.Value, volume.Designator)
 	}) {
-		err = fmt.Errorf("%w: LUN %d at %s does not have designator %x", errWrongUnit, x.parameters.Lun, session.Portal(), volume.Designator)
+		err = fmt.Errorf("%w: LUN %d at %s does not have designator %x", errUnusableUnit, x.parameters.Lun, session.Portal(), volume.Designator)
 	}
 	if err == nil && x.unit.isThirdParty.Load() {
 		session.RequireDesignator(volume.Designator)
@@ -334,8 +331,8 @@ func (x *nexus) verifyIdentity(session *initiator.Session) error {
 }
 
 // recordLoginFailure falls back to the server once only this host has failed to reach the unit for fallbackTimeout.
-func (x *nexus) recordLoginFailure(startTime time.Time, isReachedByServer bool, cause error) {
-	if !isReachedByServer || x.epoch.Lifetime.Err() != nil {
+func (x *nexus) recordLoginFailure(startTime time.Time, suspectsPath bool, cause error) {
+	if !suspectsPath || x.epoch.Lifetime.Err() != nil {
 		x.unreachableSince = time.Time{}
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/cpucache"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/retention"
@@ -93,6 +94,12 @@ func (l *Log[W]) FindOverlap(fileRange base.FileRange, start, end retention.Sequ
 	return l.records.FindOverlap(fileRange, start, end)
 }
 
+// Prefetch precedes a write or a flush.
+func (l *Log[W]) Prefetch() {
+	l.records.Prefetch()
+	cpucache.PrefetchObject(l.open)
+}
+
 // IsPersistent reports whether the log, which must be open, has a label for a later process.
 func (l *Log[W]) IsPersistent() bool { return len(l.records.Label()) > 0 }
 
@@ -138,7 +145,10 @@ func (l *Log[W]) TakeHeldCommands(extents extentio.Map) (commands []*extentio.Co
 			commands = b.commands.AddZeroing(extents, record.Range)
 			b.addUnits(extents, record.Range)
 		}
-		_, hasOverlap := l.findUnacknowledgedOverlap(record.Range, l.sentEnd)
+		hasOverlap := l.countUnacknowledged(l.sentEnd) > maxOverlapScanCount
+		if !hasOverlap {
+			_, hasOverlap = l.findUnacknowledgedOverlap(record.Range, l.sentEnd, maxOverlapScanCount)
+		}
 		b.adoptCommands(commands, hasOverlap)
 		dataSize += len(record.Data)
 	}
@@ -169,20 +179,30 @@ func (l *Log[W]) IsFlushSent() bool { return l.flushedEnd == l.End() }
 // ChangesStorage reports whether a record of the open batch lies in an extent, so that its flush goes to a unit with storage of the file.
 func (l *Log[W]) ChangesStorage() bool { return l.open.changesStorage }
 
+// countUnacknowledged counts the records before end that may have a command in flight, or are held.
+func (l *Log[W]) countUnacknowledged(end retention.Sequence) retention.Sequence {
+	return end - max(l.acknowledgedEnd, l.Start())
+}
+
 // findUnacknowledgedOverlap returns the newest record before end that a command
-// on fileRange may have to follow. Beyond maxOverlapScanCount it assumes that there is one.
-func (l *Log[W]) findUnacknowledgedOverlap(fileRange base.FileRange, end retention.Sequence) (retention.Sequence, bool) {
-	count := end - max(l.acknowledgedEnd, l.Start())
-	start := end - min(count, maxOverlapScanCount)
+// on fileRange may have to follow. Beyond maxScanCount it assumes that there is one.
+func (l *Log[W]) findUnacknowledgedOverlap(fileRange base.FileRange, end, maxScanCount retention.Sequence) (retention.Sequence, bool) {
+	count := l.countUnacknowledged(end)
+	start := end - min(count, maxScanCount)
 	if sequence, hasOverlap := l.FindOverlap(fileRange, start, end); hasOverlap {
 		return sequence, true
 	}
-	return start - 1, count > maxOverlapScanCount
+	return start - 1, count > maxScanCount
 }
 
 // PlanRead reports whether a read of sectors must be ordered behind a record, and whether that is still held.
-func (l *Log[W]) PlanRead(sectors base.FileRange) (isOrdered, mustSendHeld bool) {
-	sequence, hasOverlap := l.findUnacknowledgedOverlap(sectors, l.End())
+// mustScanAll avoids a needless order at the cost of a longer scan.
+func (l *Log[W]) PlanRead(sectors base.FileRange, mustScanAll bool) (isOrdered, mustSendHeld bool) {
+	maxScanCount := retention.Sequence(maxOverlapScanCount)
+	if mustScanAll {
+		maxScanCount = retention.MaxRecordCount
+	}
+	sequence, hasOverlap := l.findUnacknowledgedOverlap(sectors, l.End(), maxScanCount)
 	return hasOverlap, hasOverlap && sequence >= l.sentEnd
 }
 

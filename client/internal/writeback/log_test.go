@@ -110,7 +110,7 @@ func TestCommandsFollowUnacknowledgedRecordsThatTheyOverlap(t *testing.T) {
 	l := newTestLog(t)
 	requirePlan := func(blocks base.FileRange, expected ...bool) {
 		t.Helper()
-		isOrdered, mustSendHeld := l.PlanRead(blocks)
+		isOrdered, mustSendHeld := l.PlanRead(blocks, false)
 		require.Equal(t, []bool{isOrdered, mustSendHeld}, expected)
 	}
 	l.write(newBlocks(0, 2), 1)

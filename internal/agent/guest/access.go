@@ -31,7 +31,7 @@ func (a Access) getView() View {
 	if a.MayMigrate() {
 		return ViewCurrent
 	}
-	return ViewDoubtful
+	return ViewUnverified
 }
 
 // MayMigrate is false while a destination would admit new rings that this disk would not.

@@ -80,8 +80,8 @@ type View uint8
 
 // The views.
 const (
-	ViewDoubtful View = iota // Its rings have not passed, or the guest is refused.
-	ViewPending              // It is current unless the guest, which is Undetermined, turns out to be Restoring.
+	ViewUnverified View = iota // Its rings have not passed, or the guest is refused.
+	ViewPending                // It is current unless the guest, which is Undetermined, turns out to be Restoring.
 	ViewCurrent
 	ViewDependent // A shared disk serves only reads until a writable disk of the same memory has passed.
 )
@@ -157,7 +157,7 @@ func (g Guest) settleViews(view View) Guest {
 // RecordAccess follows each change of the Access of the writable disk with the given name.
 func (g Guest) RecordAccess(name string, access Access) Guest {
 	if disk, found := findDisk(g.Disks, base.GuestDisk{Name: name, IsWritable: true}); found {
-		if disk.View == ViewDoubtful && access == Verified {
+		if disk.View == ViewUnverified && access == Verified {
 			g = g.settleViews(ViewDependent)
 		}
 		disk.View = access.getView()

@@ -124,7 +124,7 @@ func TestDecide(t *testing.T) {
 		"another writer of rings":          {managed, vhostRoot, newImage(rootDisk, setGeneration(3, 6), setHandoff), 0, "has been written"},
 		"managed save on another file":     {managed, nbdRoot, newImage(rootDisk, replaceFile), 0, "replaced"},
 		"managed save in another history":  {managed, nbdRoot, newImage(rootDisk, restoreCluster), 0, "allow-restore"},
-		"managed save of a refused guest":  {newManagedGuest(ViewDoubtful), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
+		"managed save of a refused guest":  {newManagedGuest(ViewUnverified), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
 		"managed save with a shared disk":  {managed, nbdShared, newImage(sharedDisk, setGeneration(8, 8)), OpenManagedSave, ""},
 		"managed save with a shrunk disk":  {managed, nbdShared, newImage(sharedDisk, shrinkFile), 0, "shrunk"},
 

@@ -29,6 +29,8 @@ type Client struct {
 	// Dial connects to the keeper's socket, and Listen replaces it.
 	Dial   func() (*net.UnixConn, error)
 	Listen func() (*net.UnixListener, error)
+	// SocketPath names that socket's file. It may be too long for a socket address.
+	SocketPath string
 
 	mutex  sync.Mutex
 	keeper *net.UnixConn
@@ -90,11 +92,15 @@ func (c *Client) startKeeperLocked() error {
 	if err != nil {
 		return err
 	}
+	socketFile, err := os.OpenFile(c.SocketPath, unix.O_PATH, 0)
+	if err != nil {
+		return errors.Join(err, listenerFile.Close())
+	}
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{os.Args[0], "agent", CommandName}, Dir: "/",
-		ExtraFiles: []*os.File{listenerFile}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		ExtraFiles: []*os.File{listenerFile, socketFile}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
-	err = errors.Join(command.Start(), listenerFile.Close())
+	err = errors.Join(command.Start(), listenerFile.Close(), socketFile.Close())
 	if command.Process != nil {
 		go func() { _ = command.Wait() }()
 	}
@@ -105,10 +111,11 @@ func (c *Client) startKeeperLocked() error {
 }
 
 // Hold makes the keeper hold files, of which the first is a connection, in place of those that it has for that connection.
-func (c *Client) Hold(files []int) error {
+// If no agent runs at expiry, or once its socket is deleted, the keeper closes them. With the zero time it does neither.
+func (c *Client) Hold(files []int, expiry time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	message, err := c.replaceHeldLocked(requestHold, files[0], files)
+	message, err := c.replaceHeldLocked(requestHold, files[0], files, expiry)
 	if err == nil && c.keeper != nil {
 		err = c.sendLocked(message)
 	}
@@ -125,20 +132,20 @@ func (c *Client) Hold(files []int) error {
 func (c *Client) Release(connection int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	message, err := c.replaceHeldLocked(requestRelease, connection, nil)
+	message, err := c.replaceHeldLocked(requestRelease, connection, nil, time.Time{})
 	if err == nil && c.keeper != nil {
 		_ = c.sendLocked(message) // A keeper that has failed holds nothing.
 	}
 }
 
 // replaceHeldLocked applies request to c.held, with duplicates of files, and returns its message.
-func (c *Client) replaceHeldLocked(request protocol.Request, connection int, files []int) (message protocol.Message, err error) {
+func (c *Client) replaceHeldLocked(request protocol.Request, connection int, files []int, expiry time.Time) (message protocol.Message, err error) {
 	var status unix.Stat_t
 	err = unix.Fstat(connection, &status)
 	if err != nil {
 		return message, os.NewSyscallError("fstat", err)
 	}
-	message = protocol.NewMessage(request, 0, connectionID(status.Ino))
+	message = protocol.NewMessage(request, 0, connectionID(status.Ino), expiry.Unix())
 	for _, file := range files {
 		duplicate, err := unix.FcntlInt(uintptr(file), unix.F_DUPFD_CLOEXEC, 0)
 		if err != nil {

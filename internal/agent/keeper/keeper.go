@@ -1,4 +1,4 @@
-// Package keeper keeps idle vhost-user connections open while the agent restarts.
+// Package keeper keeps NBD connections and idle vhost-user connections open while the agent restarts.
 //
 // QEMU 7.2 removes its handlers permanently if it loses a connection while the device's rings are
 // stopped, as they are in a paused guest and in the destination of a migration. The guest's disk
@@ -21,6 +21,7 @@ import (
 )
 
 // The messages have the framing of vhost-user, and a connectionID as their payload.
+// Since release 0.4.0 an expiry follows it, in Unix seconds. One that is not positive means none.
 const (
 	// requestHold carries the files of a connection. The keeper starts each conversation with one for each that it has.
 	requestHold protocol.Request = iota + 1
@@ -30,9 +31,10 @@ const (
 )
 
 const (
-	// listenerDescriptor is the first of exec.Cmd.ExtraFiles.
-	listenerDescriptor = 3
-	pruneInterval      = 200 * time.Millisecond
+	// listenerDescriptor and socketFileDescriptor are exec.Cmd.ExtraFiles. The second is an O_PATH descriptor of the listener's file.
+	listenerDescriptor   = 3
+	socketFileDescriptor = 4
+	pruneInterval        = 200 * time.Millisecond
 )
 
 // connectionID is the inode number of a connection's socket.
@@ -60,7 +62,7 @@ func Run() error {
 	held := heldConnections{}
 	for {
 		agent, err := acceptWithTimeout(listener)
-		removeClosedConnections(held)
+		removeClosedConnections(held, err != nil && isUnlinked(socketFileDescriptor))
 		switch {
 		case err == nil:
 			serveAgent(agent, held)
@@ -80,14 +82,26 @@ func acceptWithTimeout(listener *net.UnixListener) (*net.UnixConn, error) {
 	return listener.AcceptUnix()
 }
 
-func removeClosedConnections(held heldConnections) {
+func isUnlinked(descriptor int) bool {
+	var status unix.Stat_t
+	return unix.Fstat(descriptor, &status) == nil && status.Nlink == 0
+}
+
+// isUnreachable means that no agent can connect any more, so that no expiry is worth waiting for.
+func removeClosedConnections(held heldConnections, isUnreachable bool) {
 	maps.DeleteFunc(held, func(_ connectionID, message protocol.Message) bool {
 		eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(message.Files[0]), Events: unix.POLLRDHUP}}, 0)
-		if eventCount > 0 {
+		isOver := eventCount > 0 || hasExpired(message, isUnreachable)
+		if isOver {
 			message.CloseFiles()
 		}
-		return eventCount > 0
+		return isOver
 	})
+}
+
+func hasExpired(message protocol.Message, isUnreachable bool) bool {
+	var expiry int64
+	return message.Decode(new(connectionID), &expiry) == nil && expiry > 0 && (isUnreachable || time.Now().Unix() >= expiry)
 }
 
 // serveAgent continues to read after a failed write, because a dead agent may have left messages.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/agent"
+	"github.com/fencefs/fencefs/internal/agent/qemuargs"
 )
 
 // domain is the part of a domain's XML that concerns the agent.
@@ -42,13 +43,6 @@ type securityLabel struct {
 	Label string `xml:"label"`
 }
 
-// export is one use of an NBD export on a Unix socket.
-type export struct {
-	name, socketPath string
-	isReadOnly       bool
-	isJSON           bool
-}
-
 func parseDomain(input io.Reader) (d domain, err error) {
 	err = xml.NewDecoder(input).Decode(&d)
 	if err != nil {
@@ -59,19 +53,19 @@ func parseDomain(input io.Reader) (d domain, err error) {
 }
 
 // listExports returns the exports of the disks, and of the -blockdev and -drive arguments that bypass libvirt.
-func (d domain) listExports() (exports []export) {
+func (d domain) listExports() (exports []qemuargs.Export) {
 	for _, top := range d.Disks {
 		for layer := &top; layer != nil; layer = layer.BackingStore {
 			if layer.Source.Protocol == "nbd" && layer.Source.Host.Socket != "" {
-				exports = append(exports, export{layer.Source.Name, layer.Source.Host.Socket, top.ReadOnly != nil || layer != &top, false})
+				exports = append(exports, qemuargs.Export{Name: layer.Source.Name, SocketPath: layer.Source.Host.Socket, IsReadOnly: top.ReadOnly != nil || layer != &top})
 			}
 		}
 	}
-	nodes := make([]blockOptions, len(d.Arguments))
+	arguments := make([]string, len(d.Arguments))
 	for index, argument := range d.Arguments {
-		nodes[index] = parseOptions(argument.Value)
+		arguments[index] = argument.Value
 	}
-	return append(exports, listNodeExports(nodes)...)
+	return append(exports, qemuargs.ListExports(arguments)...)
 }
 
 // listVhostPaths returns the sockets of the vhost-user disks.

@@ -120,19 +120,19 @@ func listSockets(d domain, directory agent.SocketDirectory) (sockets []agent.Soc
 		sockets = append(sockets, socket)
 	}
 	for _, e := range d.listExports() {
-		e.socketPath = resolveRunLink(e.socketPath, d.UUID, directory)
-		if !directory.Contains(e.socketPath) || e.isJSON && !directory.IsInDomainDirectory(e.socketPath, d.UUID) {
+		e.SocketPath = resolveRunLink(e.SocketPath, d.UUID, directory)
+		if !directory.Contains(e.SocketPath) || e.IsJSON && !directory.IsInDomainDirectory(e.SocketPath, d.UUID) {
 			continue
 		}
-		socket := agent.NewSocket(e.name, e.isReadOnly)
+		socket := agent.NewSocket(e.Name, e.IsReadOnly)
 		if socket.Image == "" {
-			named, isValid := agent.ParseSocketPath(e.socketPath, agent.ProtocolNBD)
+			named, isValid := agent.ParseSocketPath(e.SocketPath, agent.ProtocolNBD)
 			if !isValid {
-				return nil, fmt.Errorf("the disk on socket %s has no export name; set it to the name of the image", e.socketPath)
+				return nil, fmt.Errorf("the disk on socket %s has no export name; set it to the name of the image", e.SocketPath)
 			}
 			socket.Image, socket.Role = named.Image, cmp.Or(socket.Role, named.Role)
 		}
-		socket.Path, socket.UserID = e.socketPath, d.getUserID()
+		socket.Path, socket.UserID = e.SocketPath, d.getUserID()
 		isConflicting := func(other agent.Socket) bool {
 			return other.Path == socket.Path && (other.Image != socket.Image || other.Role != socket.Role || other.Protocol != socket.Protocol)
 		}

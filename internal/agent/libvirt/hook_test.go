@@ -94,41 +94,6 @@ func TestHookStopsOnlyDomainsThatNeedTheAgent(t *testing.T) {
 	}
 }
 
-func TestEverySpellingOfAReadOnlyNodeIsRecognized(t *testing.T) {
-	const node = "driver=nbd,node-name=n,export=a,server.path=/a.sock"
-	for arguments, expected := range map[string]bool{
-		node:                     false,
-		node + ",read-only=off":  false,
-		node + ",read-only=true": true,
-		node + ",read-only=yes":  true,
-		node + ",readonly":       true,
-		node + ",media=cdrom":    true,
-		node + ",readonly=y":     true,
-		"file.read-only=on,file.export=a,file.server.path=/a.sock":     true,
-		"backing.read-only=on,file.export=a,file.server.path=/a.sock":  false,
-		node + " driver=raw,node-name=r,file=n":                        false,
-		node + " driver=raw,node-name=r,file=n,read-only=on":           true,
-		node + " driver=qcow2,file=overlay,backing=n":                  true,
-		node + " driver=raw,node-name=r,file=n driver=qcow2,backing=r": true,
-
-		node + " virtio-blk,drive=n driver=qcow2,file=overlay,backing=n":     false,
-		node + " driver=qcow2,file=overlay,backing=n driver=raw,file=n":      false,
-		node + " driver=qcow2,file=overlay,backing=n ide-cd,drive=n":         true,
-		node + ` driver=qcow2,backing=n {"driver":"virtio-blk","drive":"n"}`: false,
-
-		`{"driver":"nbd","export":"a","server":{"path":"/a.sock"}}`:        false,
-		`{"read-only":true,"file":{"export":"a","server.path":"/a.sock"}}`: true,
-	} {
-		var nodes []blockOptions
-		for argument := range strings.FieldsSeq(arguments) {
-			nodes = append(nodes, parseOptions(argument))
-		}
-		if exports := listNodeExports(nodes); len(exports) != 1 || exports[0] != (export{"a", "/a.sock", expected, nodes[0].isJSON}) {
-			t.Errorf("%s: the exports are %+v, expected one with isReadOnly %v", arguments, exports, expected)
-		}
-	}
-}
-
 func TestDomainUserMayBeANameOrANumber(t *testing.T) {
 	for label, expected := range map[string]uint32{"root:root": 0, "61001:61002": 61001, "+61001:+61002": 61001} {
 		actual := domain{Labels: []securityLabel{{"dac", label}}}.getUserID()

@@ -19,6 +19,7 @@ const (
 	// managedSaveDirectory has a domain's managed save as NAME.save.
 	managedSaveDirectory = "/var/lib/libvirt/qemu/save"
 	saveSuffix           = ".save"
+	stateSuffix          = ".xml"
 	// A save begins with saveMagic and, within saveHeaderSize, the domain's name and UUID (libvirt's qemu_saveimage.h).
 	saveMagic      = "LibvirtQemudSave"
 	saveHeaderSize = 4096
@@ -69,13 +70,22 @@ func findManagedDigest(d domain) (string, error) {
 
 // isSaving reports whether libvirt's current job on d is a save. The state file outlasts QEMU until the hook "stopped" has returned.
 func isSaving(d domain) bool {
+	isSave, _ := hasSaveJob(filepath.Join(stateDirectory, d.Name+stateSuffix))
+	return isSave
+}
+
+// hasSaveJob reports whether the job in the state file at path is a save.
+func hasSaveJob(path string) (bool, error) {
 	var state struct {
 		Job struct {
 			Name string `xml:"async,attr"`
 		} `xml:"job"`
 	}
-	text, err := os.ReadFile(filepath.Join(stateDirectory, d.Name+".xml"))
-	return err == nil && xml.Unmarshal(text, &state) == nil && state.Job.Name == "save"
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = xml.Unmarshal(text, &state)
+	}
+	return err == nil && state.Job.Name == "save", err
 }
 
 // findLoadedDigest returns the digest of the save from which the domain is being restored, or "". Several saves give a value that equals no digest.

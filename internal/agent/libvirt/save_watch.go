@@ -35,18 +35,29 @@ const (
 
 // saveWatch records the managed saves that libvirt itself writes, which its hook cannot tell from a file that was put
 // there before a save to another path. fanotify names the process of each access. A save that it has missed is refused.
+//
+// The events may be read arbitrarily late, so no decision uses libvirt's present state. Each version of a
+// domain's state file is a new inode, which its event keeps open, and one queue orders the jobs and the writes.
 type saveWatch struct {
 	mutex  sync.Mutex
-	byFile map[string]*WatchedDomain
+	byName map[string]*WatchedDomain
 }
 
 // WatchedDomain is one run of a domain.
 type WatchedDomain struct {
 	Name, UUID string
 	PID        int // That of QEMU.
-	digest     string
+	save       saveJob
 	// isEdited means that libvirt has read the file, as it does to edit a save, and never to write one.
 	isEdited bool
+}
+
+// saveJob is what the events have shown since the domain's job has last become a save, or ceased to be one.
+type saveJob struct {
+	isRunning bool
+	digest    string
+	// otherWriterCount counts the processes other than libvirt that have written the file. Its I/O helper is one.
+	otherWriterCount int
 }
 
 // Begin forgets the earlier runs of d.
@@ -54,17 +65,21 @@ func (w *saveWatch) Begin(d WatchedDomain, _ *bool) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.readEventsLocked()
-	w.byFile[d.Name+saveSuffix] = &d
-	return unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, unix.FAN_MODIFY|unix.FAN_ACCESS|unix.FAN_EVENT_ON_CHILD, unix.AT_FDCWD, managedSaveDirectory)
+	w.byName[d.Name] = &d
+	const mask = unix.FAN_MODIFY | unix.FAN_EVENT_ON_CHILD
+	return errors.Join(
+		unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, mask, unix.AT_FDCWD, stateDirectory),
+		unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, mask|unix.FAN_ACCESS|unix.FAN_CLOSE_WRITE, unix.AT_FDCWD, managedSaveDirectory),
+	)
 }
 
-// GetDigest identifies the managed save that libvirt has written since Begin, if any.
+// GetDigest identifies the managed save that libvirt has written in its present job, if any.
 func (w *saveWatch) GetDigest(d WatchedDomain, digest *string) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.readEventsLocked()
-	if watched := w.byFile[d.Name+saveSuffix]; watched != nil && watched.PID == d.PID && !watched.isEdited {
-		*digest = watched.digest
+	if watched := w.byName[d.Name]; watched != nil && watched.PID == d.PID && !watched.isEdited && watched.save.otherWriterCount <= 1 {
+		*digest = watched.save.digest
 	}
 	return nil
 }
@@ -73,28 +88,51 @@ func (w *saveWatch) readEventsLocked() {
 	libvirtPID, _ := readPID("driver")
 	var event unix.FanotifyEventMetadata
 	for buffer := make([]byte, binary.Size(event)); ; {
-		if _, err := unix.Read(eventsDescriptor, buffer); err != nil {
+		if _, err := unix.Read(eventsDescriptor, buffer); errors.Is(err, unix.EAGAIN) {
+			return
+		} else if err != nil { // The kernel drops an event whose file it cannot open.
+			for _, d := range w.byName {
+				d.save = saveJob{}
+			}
 			return
 		}
 		_, _ = binary.Decode(buffer, binary.NativeEndian, &event) // The sizes are equal.
-		path, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(event.Fd)))
+		w.applyEvent(event.Mask, "/proc/self/fd/"+strconv.Itoa(int(event.Fd)), int(event.Pid) == libvirtPID)
 		_ = unix.Close(int(event.Fd))
-		switch d := w.byFile[filepath.Base(path)]; {
-		case d == nil || int(event.Pid) != libvirtPID:
-		case event.Mask&unix.FAN_ACCESS != 0:
-			d.isEdited = true
-		case !isSaving(domain{Name: d.Name}): // A snapshot of memory has the same format.
-			d.digest = ""
-		default: // libvirt truncates the file first, and completes its header last.
-			d.digest, _ = findManagedDigest(domain{Name: d.Name, UUID: d.UUID})
-			d.isEdited = d.isEdited && d.digest != ""
+	}
+}
+
+// applyEvent handles the accesses in mask to the file that link opens, whatever is at its path by now.
+func (w *saveWatch) applyEvent(mask uint64, link string, isByLibvirt bool) {
+	path, _ := os.Readlink(link)
+	fileName := filepath.Base(path)
+	// libvirt writes NAME.xml.new, and renames it over the previous version.
+	if name, isState := strings.CutSuffix(strings.TrimSuffix(strings.TrimSuffix(fileName, " (deleted)"), ".new"), stateSuffix); isState {
+		if d := w.byName[name]; d != nil && isByLibvirt && mask&unix.FAN_MODIFY != 0 {
+			if isSave, err := hasSaveJob(link); err == nil && isSave != d.save.isRunning { // Another event follows a partial write.
+				d.save = saveJob{isRunning: isSave}
+			}
 		}
+		return
+	}
+	name, isSave := strings.CutSuffix(fileName, saveSuffix)
+	switch d := w.byName[name]; {
+	case d == nil || !isSave:
+	case !isByLibvirt && mask&unix.FAN_CLOSE_WRITE != 0:
+		d.save.otherWriterCount++
+	case !isByLibvirt:
+	case mask&unix.FAN_ACCESS != 0:
+		d.isEdited = true
+	case mask&unix.FAN_MODIFY != 0 && d.save.isRunning: // A snapshot of memory has the same format, but another job.
+		// libvirt truncates the file first, and completes its header last.
+		d.save.digest, _ = computeSaveDigest(link, d.UUID)
+		d.isEdited = d.isEdited && d.save.digest != ""
 	}
 }
 
 // RunSaveWatch serves the hook until the host shuts down.
 func RunSaveWatch() error {
-	w, server := &saveWatch{byFile: map[string]*WatchedDomain{}}, rpc.NewServer()
+	w, server := &saveWatch{byName: map[string]*WatchedDomain{}}, rpc.NewServer()
 	listener, err := net.FileListener(os.NewFile(listenerDescriptor, watchSocketPath))
 	if err = errors.Join(err, server.RegisterName("Watch", w)); err != nil {
 		return err
@@ -137,7 +175,7 @@ func dialSaveWatch() (net.Conn, error) {
 	if connection, err := net.Dial("unix", watchSocketPath); err == nil {
 		return connection, nil
 	}
-	events, err := unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_UNLIMITED_QUEUE, unix.O_RDONLY|unix.O_LARGEFILE)
+	events, err := unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_UNLIMITED_QUEUE, unix.O_RDONLY|unix.O_LARGEFILE|unix.O_NONBLOCK)
 	if err != nil {
 		return nil, os.NewSyscallError("fanotify_init", err)
 	}

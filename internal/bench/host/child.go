@@ -53,7 +53,10 @@ func startChild(config ProcessConfig, restartCount int, memoryFiles []*os.File) 
 	c.command.ExtraFiles = append([]*os.File{childEnd}, memoryFiles...)
 	// With one processor per host, the generator and the client's goroutines
 	// take turns without waking another thread. A later entry overrides this one.
-	processorCount := min(len(config.Hosts), runtime.GOMAXPROCS(0))
+	// Hosts that share a process get twice their share of the machine, because an idle Go scheduler spins on all that it may use.
+	w := config.Settings.Workload
+	share := 2 * runtime.GOMAXPROCS(0) * len(config.Hosts) / w.HostCount
+	processorCount := min(len(config.Hosts)*w.HostProcessorCount, max(share, w.HostProcessorCount), runtime.GOMAXPROCS(0))
 	c.command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", processorCount)}, os.Environ(), config.Machine.Environment)
 	if err := localcluster.StartChild(c.command); err != nil {
 		return nil, errors.Join(err, c.client.Close())

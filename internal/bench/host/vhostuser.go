@@ -72,7 +72,7 @@ func (h *loadHost) openGuestDisk(ctx context.Context, attachment Attachment, rol
 }
 
 func (h *loadHost) dialDisk(ctx context.Context, socketPath string) (load.VhostUserDevice, error) {
-	device, err := frontend.Dial(ctx, frontend.Config{SocketPath: socketPath, ReconnectTimeout: h.getReconnectTimeout()})
+	device, err := frontend.Dial(ctx, frontend.Config{SocketPath: socketPath, ReconnectTimeout: h.getReconnectTimeout(), QueueCount: h.config.Settings.Workload.DiskQueueCount})
 	if size := h.config.Settings.Workload.ImageSize(); err == nil && device.Size() < size {
 		err = errors.Join(fmt.Errorf("the disk at %s has %d bytes, but image_size_mib needs %d", socketPath, device.Size(), size), device.Close(ctx))
 	}

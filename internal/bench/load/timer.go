@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"syscall"
@@ -9,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fencefs/fencefs/internal/rawsocket"
+	"github.com/fencefs/fencefs/internal/eventloop"
 )
 
 // tickInterval is the resolution of a tickTimer, as it is of the Go runtime's timers in an idle process.
@@ -26,7 +27,7 @@ type timer interface {
 // also wakes the runtime's monitor thread, which then polls every 20 µs: see journal/decisions/generator-overhead.md.
 type tickTimer struct {
 	descriptor int
-	file       *os.File
+	watch      *eventloop.Watch
 	// firstTick is random, so that the hosts of a machine do not wake together.
 	firstTick, armedTick time.Time
 }
@@ -36,9 +37,11 @@ func newTickTimer(expire func()) (timer, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	t := &tickTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timer"), firstTick: time.Now().Add(-rand.N(tickInterval))}
-	go func() { _ = rawsocket.Watch(t.file, expire) }() // It ends at close.
-	return t, nil
+	watch, err := eventloop.NewWatch(descriptor, expire, nil)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return &tickTimer{descriptor: descriptor, watch: watch, firstTick: time.Now().Add(-rand.N(tickInterval))}, nil
 }
 
 func (t *tickTimer) setDeadline(deadline time.Time) {
@@ -51,4 +54,7 @@ func (t *tickTimer) setDeadline(deadline time.Time) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
-func (t *tickTimer) close() { _ = t.file.Close() }
+func (t *tickTimer) close() {
+	t.watch.Close()
+	_ = unix.Close(t.descriptor)
+}

@@ -82,13 +82,14 @@ func listAllocatedBlocks(file *os.File) (offsets []int64) {
 
 // waitUntilRepaired returns after the resynchronization, because the mirror has the only intact copy until then.
 func (i *Injector) waitUntilRepaired(ctx context.Context, victim *node) error {
+	unitName := i.landings[victim].unitName
 	if err := wait.UntilTime(ctx, time.Now().Add(statusLag)); err != nil {
 		return err
 	}
 	return wait.UntilSuccess(ctx, func() error {
-		err := i.waitUntilInSync(ctx, victim.Unit)
-		for _, replica := range i.cluster.Units {
-			if replica.Unit == victim.Unit && err == nil {
+		err := i.waitUntilInSync(ctx, unitName)
+		for replica := range i.landings {
+			if i.getUnitName(replica) == unitName && err == nil {
 				err = control.FaultClient{MetricsURL: replica.MetricsURL}.ScrubUnchangedData(ctx)
 			}
 		}

@@ -20,29 +20,37 @@ type node = localcluster.Node
 
 // Injector applies faults to a cluster. Faults may overlap, but each node has at most one at a time.
 type Injector struct {
+	// WaitBeforeHealing, if set, delays the end of each fault of RunEvent until it returns.
+	WaitBeforeHealing func(context.Context) error
+
 	cluster *localcluster.Cluster
 	logger  *log.Logger
 	faults  *Timeline
 	// beforeFault lets the caller read a node's counters while it still answers.
-	beforeFault func(context.Context, *node)
+	beforeFault func(ctx context.Context, victim *node, unitName string)
 	landings    map[*node]*landingRecord
 
 	mutex     sync.Mutex
 	random    *rand.Rand
 	isClaimed map[*node]bool
 	healTimes map[*node]time.Time
+	// unitNames has the unit of each replica.
+	unitNames map[*node]string
 }
 
 // NewInjector returns an injector that draws victims from random, and records their faults in faults.
 func NewInjector(
-	cluster *localcluster.Cluster, random *rand.Rand, logger *log.Logger, faults *Timeline, beforeFault func(context.Context, *localcluster.Node),
+	cluster *localcluster.Cluster, random *rand.Rand, logger *log.Logger, faults *Timeline, beforeFault func(context.Context, *localcluster.Node, string),
 ) *Injector {
 	i := &Injector{
 		cluster: cluster, logger: logger, faults: faults, beforeFault: beforeFault, random: random,
-		landings: map[*node]*landingRecord{}, isClaimed: map[*node]bool{}, healTimes: map[*node]time.Time{},
+		landings: map[*node]*landingRecord{}, isClaimed: map[*node]bool{}, healTimes: map[*node]time.Time{}, unitNames: map[*node]string{},
 	}
 	for _, unit := range cluster.Units {
-		i.landings[unit] = new(landingRecord)
+		i.landings[unit], i.unitNames[unit] = &landingRecord{unitName: unit.Unit}, unit.Unit
+	}
+	for _, spare := range cluster.Spares {
+		i.landings[spare] = new(landingRecord)
 	}
 	return i
 }
@@ -65,8 +73,15 @@ func (i *Injector) RunEvent(ctx context.Context, event workload.Event, endTime t
 				return context.Cause(ctx)
 			}
 			heal, err := i.injectClaimed(ctx, event, claimed)
+			healTime := event.GetHealTime(endTime)
+			if event.Action == workload.DestroyUnitReplica { // The mirror has taken over by then, and may have faults again.
+				healTime = time.Now().Add(statusLag)
+			}
 			if err == nil {
-				err = wait.UntilTime(ctx, event.GetHealTime(endTime))
+				err = wait.UntilTime(ctx, healTime)
+			}
+			if err == nil && i.WaitBeforeHealing != nil {
+				err = i.WaitBeforeHealing(ctx)
 			}
 			if err != nil {
 				return err
@@ -99,16 +114,23 @@ func (i *Injector) RunWithoutFault(ctx context.Context, protected *localcluster.
 // injectClaimed applies event to the first of claimed. Healing releases them all.
 func (i *Injector) injectClaimed(ctx context.Context, event workload.Event, claimed []*node) (heal func() error, err error) {
 	action, victim, steps := event.Action, claimed[0], i.getFaultSteps(event)
-	i.beforeFault(ctx, victim)
-	if record := i.landings[victim]; record != nil && action != workload.StallUnitQueue {
-		record.hadFault = true
+	i.beforeFault(ctx, victim, i.getUnitName(victim))
+	if record := i.landings[victim]; record != nil {
+		*record = record.selectUnit(i.getUnitName(victim))
+		record.hadFault = record.hadFault || action != workload.StallUnitQueue
+	}
+	if action == workload.DestroyUnitReplica {
+		claimed = claimed[1:] // The victim stays claimed.
 	}
 	i.logger.Printf("%s: %s", action, victim.Name)
-	endFault := i.faults.BeginFault(victim.Name)
+	endFault := i.faults.BeginNodeFault(action, victim.Name)
 	return func() error {
 		defer i.releaseNodes(claimed)
 		defer endFault()
 		i.logger.Printf("end of %s: %s", action, victim.Name)
-		return runSteps(ctx, victim, steps.heal)
+		if err := runSteps(ctx, victim, steps.heal); err != nil && (victim.PID() == 0 || !i.isReplaced(ctx, victim)) {
+			return err
+		}
+		return nil
 	}, runSteps(ctx, victim, steps.inject)
 }

@@ -3,6 +3,7 @@ package nodefault
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,16 @@ import (
 type landingRecord struct {
 	landings []history.Landing
 	hadFault bool
+	unitName string
+}
+
+// selectUnit returns a copy of the record for a process that is now a replica of unitName. One that has moved lacks that unit's earlier landings.
+func (r landingRecord) selectUnit(unitName string) landingRecord {
+	if unitName != r.unitName {
+		return landingRecord{hadFault: true, unitName: unitName}
+	}
+	r.landings = slices.Clip(r.landings)
+	return r
 }
 
 // fetchLandings appends the record of the running process.
@@ -34,15 +45,23 @@ func (r *landingRecord) fetchLandings(ctx context.Context, unit *node) error {
 	}
 }
 
-// CollectLandings returns the record of every unit replica. Call it after every fault is healed.
+// CollectLandings returns the record of every present unit replica. Call it after every fault is healed.
 func (i *Injector) CollectLandings(ctx context.Context) ([]history.UnitRecord, error) {
 	var group errgroup.Group
-	records := make([]history.UnitRecord, len(i.cluster.Units))
-	for index, unit := range i.cluster.Units {
+	replicasByUnit, err := i.ListReplicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var replicas []*node
+	for _, name := range slices.Sorted(maps.Keys(replicasByUnit)) {
+		replicas = append(replicas, replicasByUnit[name]...)
+	}
+	records := make([]history.UnitRecord, len(replicas))
+	for index, unit := range replicas {
 		group.Go(func() error {
-			record := landingRecord{slices.Clip(i.landings[unit].landings), i.landings[unit].hadFault}
+			record := i.landings[unit].selectUnit(i.getUnitName(unit))
 			err := record.fetchLandings(ctx, unit)
-			records[index] = history.UnitRecord{Name: unit.Name, Unit: unit.Unit, Landings: record.landings, HadFault: record.hadFault}
+			records[index] = history.UnitRecord{Name: unit.Name, Unit: record.unitName, Landings: record.landings, HadFault: record.hadFault}
 			return err
 		})
 	}

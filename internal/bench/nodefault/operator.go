@@ -13,7 +13,7 @@ import (
 func (i *Injector) fenceHosts(ctx context.Context, hostCount int) error {
 	seed := i.drawSeed()
 	return wait.UntilSuccess(ctx, func() error {
-		hosts, err := admin.ListHosts.Call(ctx, i.cluster.Admin, admin.Empty{})
+		hosts, err := admin.ListHosts.Call(ctx, i.cluster.Admin, admin.Page{})
 		for index := 0; err == nil && index < min(hostCount, len(hosts)); index++ {
 			name := hosts[(seed+uint64(index))%uint64(len(hosts))].Name
 			i.logger.Printf("%s: %s", workload.FenceHost, name)
@@ -34,7 +34,7 @@ func (i *Injector) newReplicaRemoval() faultSteps {
 	removeReplica := func(ctx context.Context, victim *node) error {
 		replica, err := i.findReplica(ctx, victim)
 		if replica != nil {
-			addRequest = admin.AddUnitReplicaRequest{Unit: victim.Unit, Replica: replica.UnitReplica}
+			addRequest = admin.AddUnitReplicaRequest{Unit: i.getUnitName(victim), Replica: replica.UnitReplica}
 			_, err = admin.RemoveUnitReplica.Call(ctx, i.cluster.Admin, admin.RemoveReplicaRequest{Name: victim.Name})
 		}
 		return err

@@ -47,8 +47,12 @@ func (i *Injector) getFaultSteps(event workload.Event) faultSteps {
 		return newUnitFault(control.Faults{IsDiskFull: true})
 	case workload.SlowUnitDisk:
 		return newUnitFault(control.Faults{DiskLatency: event.GetLatency()})
+	case workload.SlowLeaderDisk:
+		return newSwitchedFault(fmt.Sprint("/faults/disk?latency=", event.GetLatency().Nanoseconds(), "ns"))
 	case workload.HangUnitDisk:
 		return newUnitFault(control.Faults{DiskLatency: control.HungDiskLatency})
+	case workload.DestroyUnitReplica:
+		return faultSteps{inject: []step{i.killNode, newStep((*node).Wipe)}}
 	case workload.RemoveUnitReplica:
 		return i.newReplicaRemoval()
 	case workload.FlipUnitReplicaBits:
@@ -123,7 +127,13 @@ func waitUntilListening(ctx context.Context, victim *node) error {
 	if victim.Role == localcluster.RoleUnit {
 		gateName = "hosts"
 	}
-	return wait.UntilSuccess(ctx, func() error { return runSteps(ctx, victim, newPartition(gateName).heal) })
+	return wait.UntilSuccess(ctx, func() error {
+		err := runSteps(ctx, victim, newPartition(gateName).heal)
+		if err != nil && victim.Role == localcluster.RoleUnit && victim.CheckReadiness(ctx) == nil { // A free slot has no controls.
+			return nil
+		}
+		return err
+	})
 }
 
 func newUnitFault(faults control.Faults) faultSteps {
@@ -177,7 +187,7 @@ func (i *Injector) rollBackDisk(ctx context.Context, victim *node) error {
 		return err
 	}
 	if time.Since(startTime) > runningPeriod+harmlessPause { // The pause may have degraded the pair.
-		if err := i.waitUntilInSync(ctx, victim.Unit); err != nil {
+		if err := i.waitUntilInSync(ctx, i.getUnitName(victim)); err != nil {
 			return err
 		}
 	}

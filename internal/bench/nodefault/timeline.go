@@ -4,10 +4,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fencefs/fencefs/internal/bench/workload"
 )
 
 // recoveryPeriod is how long a fault may have effects after its end: retransmission timeouts, reconnections and key renewals.
 const recoveryPeriod = 10 * time.Second
+
+// LeaderLinks is the victim of drop_leader_packets, which can make any host silent while the leader keeps its quorum.
+const LeaderLinks = "links to the leader"
 
 // Timeline records when each host and node had a fault. The zero value is empty.
 type Timeline struct {
@@ -31,6 +36,14 @@ func (t *Timeline) BeginFault(victimName string) (endFault func()) {
 		defer t.mutex.Unlock()
 		t.faults[index].endTime = time.Now()
 	}
+}
+
+// BeginNodeFault is BeginFault for action on the node called nodeName.
+func (t *Timeline) BeginNodeFault(action workload.Action, nodeName string) (endFault func()) {
+	if action == workload.DropLeaderPackets {
+		return t.BeginFault(LeaderLinks)
+	}
+	return t.BeginFault(nodeName)
 }
 
 // HasFaultSince reports whether one of victimNames has had a fault, or been in its recoveryPeriod, since startTime.

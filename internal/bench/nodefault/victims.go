@@ -40,13 +40,13 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 		selectVictim = func(context.Context) ([][]*node, error) { return [][]*node{i.cluster.Servers}, nil }
 	case workload.KillAgent, workload.DropAgentPackets:
 		selectVictim = selectAny(i.cluster.Agents)
-	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets:
+	case workload.KillLeader, workload.PauseLeader, workload.PartitionLeader, workload.DropLeaderPackets, workload.SlowLeaderDisk:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return [][]*node{{i.cluster.FindNode(status.Leader)}} })
 	case workload.WipeFollower:
 		selectVictim = i.selectByStatus(i.listRedundantFollowers)
 	case workload.RevertFollower:
 		selectVictim = i.selectByStatus(i.listWholeQuorum)
-	case workload.WipeUnitReplica, workload.RollBackUnitReplica, workload.FlipUnitReplicaBits:
+	case workload.WipeUnitReplica, workload.DestroyUnitReplica, workload.RollBackUnitReplica, workload.FlipUnitReplicaBits:
 		selectVictim = i.selectByStatus(func(status admin.Status) [][]*node { return i.listRedundantReplicas(status, !event.IsOnSecondary) })
 	default:
 		selectVictim = i.selectReplica(!event.IsOnSecondary)
@@ -57,7 +57,11 @@ func (i *Injector) listSelectors(event workload.Event) (selectors []selector) {
 func (i *Injector) getStatus(ctx context.Context) (admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return admin.GetStatus.Call(ctx, i.cluster.Admin, admin.Empty{})
+	status, err := admin.GetStatus.Call(ctx, i.cluster.Admin, admin.Empty{})
+	if err == nil {
+		i.recordMembership(status)
+	}
+	return status, err
 }
 
 func (i *Injector) selectByStatus(listClaims func(admin.Status) [][]*node) selector {

@@ -21,6 +21,7 @@ const (
 	KillLeader               Action = "kill_leader"
 	PauseLeader              Action = "pause_leader"
 	PartitionLeader          Action = "partition_leader"
+	SlowLeaderDisk           Action = "slow_leader_disk"
 	WipeFollower             Action = "wipe_follower"
 	RevertFollower           Action = "revert_follower"
 	KillAllServers           Action = "kill_all_servers"
@@ -36,6 +37,7 @@ const (
 	PartitionUnitFromMirror  Action = "partition_unit_from_mirror"
 	WipeUnitReplica          Action = "wipe_unit_replica"
 	RollBackUnitReplica      Action = "roll_back_unit_replica"
+	DestroyUnitReplica       Action = "destroy_unit_replica"
 	KillAgent                Action = "kill_agent"
 	FillUnitDisk             Action = "fill_unit_disk"
 	SlowUnitDisk             Action = "slow_unit_disk"
@@ -71,7 +73,7 @@ var (
 	commonActions = slices.Concat(hostActions, serverActions, unitActions, mirrorActions, imageActions, []Action{KillAgent})
 	adminActions  = []Action{FenceHost, RemoveUnitReplica}
 	// scriptedActions are not drawn by AddRandomFaults.
-	scriptedActions = []Action{StopUnit, SlowUnitDisk, HangUnitDisk, SnapshotImages}
+	scriptedActions = []Action{StopUnit, SlowUnitDisk, SlowLeaderDisk, HangUnitDisk, SnapshotImages, DestroyUnitReplica}
 	allActions      = slices.Concat(commonActions, mediumActions, adminActions, scriptedActions)
 )
 
@@ -85,7 +87,7 @@ func (a Action) IsNodeFault() bool {
 
 // NeedsMirrors reports whether a applies only to units with two replicas.
 func (a Action) NeedsMirrors() bool {
-	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits || a == RemoveUnitReplica
+	return slices.Contains(mirrorActions, a) || a == FlipUnitReplicaBits || a == RemoveUnitReplica || a == DestroyUnitReplica
 }
 
 // NeedsAgents reports whether a applies to an agent.
@@ -110,7 +112,7 @@ type Event struct {
 	HostCount int `json:"hosts,omitempty"`
 	// IsOnSecondary applies a fault of a mirrored unit to its secondary instead of its primary.
 	IsOnSecondary bool `json:"secondary,omitempty"`
-	// LatencyMilliseconds is what SlowUnitDisk adds to each access.
+	// LatencyMilliseconds is what SlowUnitDisk adds to each access, and SlowLeaderDisk to each sync.
 	LatencyMilliseconds float64 `json:"latency_ms,omitempty"`
 }
 
@@ -132,12 +134,12 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 		checkRange(v, prefix+"images", *e.ImageCount, 0, int64(w.ImageCount))
 	}
 	v.require(e.Action != FlipUnitReplicaBits || !e.IsOnSecondary, "%ssecondary is true, but %s applies only to a primary", prefix, e.Action)
-	if e.Action == SlowUnitDisk {
+	if e.Action == SlowUnitDisk || e.Action == SlowLeaderDisk {
 		const maxLatencyMilliseconds = 3600_000
 		v.require(e.LatencyMilliseconds > 0 && e.LatencyMilliseconds <= maxLatencyMilliseconds,
 			"%slatency_ms is %v, expected more than 0 and at most %d", prefix, e.LatencyMilliseconds, maxLatencyMilliseconds)
 	} else {
-		v.require(e.LatencyMilliseconds == 0, "%slatency_ms is set, but applies only to %s", prefix, SlowUnitDisk)
+		v.require(e.LatencyMilliseconds == 0, "%slatency_ms is set, but applies only to %s and %s", prefix, SlowUnitDisk, SlowLeaderDisk)
 	}
 	maxVictimCount, otherHostCount := w.UnitCount, w.HostCount
 	switch {
@@ -145,7 +147,7 @@ func (e Event) validate(v *validator, prefix string, w *Workload) {
 		maxVictimCount, otherHostCount = w.HostCount, max(0, w.HostCount-e.VictimCount)
 	case e.Action == KillAllServers:
 		maxVictimCount = ServerCount
-	case slices.Contains(serverActions, e.Action) || e.Action == DropLeaderPackets:
+	case slices.Contains(serverActions, e.Action) || e.Action == DropLeaderPackets || e.Action == SlowLeaderDisk:
 		maxVictimCount = 1
 	}
 	checkRange(v, prefix+"count", e.VictimCount, 0, int64(maxVictimCount))

@@ -49,6 +49,9 @@ type Workload struct {
 	ExtentsPerImage int     `json:"extents_per_image"`
 	UnitSpaceRatio  float64 `json:"unit_space_ratio"`
 
+	SpareSlotCount int     `json:"spare_slots"`
+	HealingTimeout Seconds `json:"healing_timeout_s"`
+
 	ImageZipf            float64     `json:"image_zipf"`
 	BlockZipf            float64     `json:"block_zipf"`
 	SequentialFraction   float64     `json:"sequential_fraction"`
@@ -62,6 +65,8 @@ type Workload struct {
 
 	OpsPerSecond         float64 `json:"rate_ops_per_s"`
 	QueueDepthPerHost    int     `json:"queue_depth_per_host"`
+	DiskQueueCount       int     `json:"disk_queues"`
+	HostProcessorCount   int     `json:"processors_per_host"`
 	AllocationsPerMinute float64 `json:"allocations_per_minute"`
 	MigrationsPerHour    float64 `json:"migrations_per_hour"`
 	Events               []Event `json:"events"`
@@ -99,10 +104,10 @@ func New() *Workload {
 	return &Workload{
 		Seed: 1, Duration: 60, Warmup: 5,
 		HostCount: 220, UnitCount: 16, ImageCount: 4000, ImageSizeMiB: 40960,
-		WorkingSetMiB: 4, RegionCount: 4, PrefillFraction: 1,
+		WorkingSetMiB: 4, RegionCount: 4, PrefillFraction: 1, HealingTimeout: 10,
 		ImageZipf: 0.9, AlignmentBytes: base.BlockSize, Operations: []Operation{defaultOperation},
 		SyncEveryWrites: 8, SyncIntervalMilliseconds: 1000,
-		QueueDepthPerHost: 32, MigrationsPerHour: 300, Events: []Event{},
+		QueueDepthPerHost: 32, DiskQueueCount: 1, HostProcessorCount: 1, MigrationsPerHour: 300, Events: []Event{},
 	}
 }
 
@@ -157,6 +162,8 @@ func (w *Workload) Validate() error {
 	checkRange(v, "extents_per_image", w.ExtentsPerImage, 0, w.ImageSize()/ExtentSize)
 	v.require(w.UnitSpaceRatio == 0 || w.UnitSpaceRatio >= 1 && w.UnitSpaceRatio <= maxUnitSpaceRatio,
 		"unit_space_ratio is %v, expected 0 (unlimited) or 1 to %d", w.UnitSpaceRatio, maxUnitSpaceRatio)
+	checkRange(v, "spare_slots", w.SpareSlotCount, 0, 256)
+	checkRange(v, "healing_timeout_s", w.HealingTimeout, 0, day)
 	checkRange(v, "image_zipf", w.ImageZipf, 0, 20)
 	checkRange(v, "block_zipf", w.BlockZipf, 0, 20)
 	checkRange(v, "sequential_fraction", w.SequentialFraction, 0, 1)
@@ -166,12 +173,19 @@ func (w *Workload) Validate() error {
 	checkRange(v, "sync_interval_ms", w.SyncIntervalMilliseconds, 0, day*1000)
 	checkRange(v, "rate_ops_per_s", w.OpsPerSecond, 0, 1e9)
 	checkRange(v, "queue_depth_per_host", w.QueueDepthPerHost, 1, 1<<16)
+	checkRange(v, "disk_queues", w.DiskQueueCount, 1, 64)
+	checkRange(v, "processors_per_host", w.HostProcessorCount, 1, 1024)
 	checkRange(v, "allocations_per_minute", w.AllocationsPerMinute, 0, 1e9)
 	checkRange(v, "migrations_per_hour", w.MigrationsPerHour, 0, 1e8)
 	w.validateOperations(v)
+	destroyedCount := 0
 	for index, event := range w.Events {
-		event.validate(v, fmt.Sprintf("events[%d].", index), w)
+		if event.validate(v, fmt.Sprintf("events[%d].", index), w); event.Action == DestroyUnitReplica {
+			destroyedCount += event.VictimCount
+		}
 	}
+	v.require(destroyedCount == 0 || destroyedCount <= w.SpareSlotCount && w.HealingTimeout > 0,
+		"%s needs a healing_timeout_s above 0, and one of the %d spare_slots for each of its %d victims", DestroyUnitReplica, w.SpareSlotCount, destroyedCount)
 	return errors.Join(v.problems...)
 }
 

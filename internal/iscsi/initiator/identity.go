@@ -34,6 +34,9 @@ func (s *Session) RequireDesignator(designator []byte) {
 
 // completeCommand passes the result of command to its Completer, now or after the next inquiry.
 func (r *receiver) completeCommand(command *Command, result error) {
+	if result == nil && r.stamper.Load().withholdsStatus(command) { // The flush of the stamp is guarded.
+		return
+	}
 	guard := r.guard.Load()
 	isRejectedRead := result != nil && command.CDB.Opcode() == scsi.OpRead16 && scsi.IsRejection(result)
 	if guard == nil || result != nil && !isRejectedRead || command == &guard.inquiry {

@@ -37,6 +37,8 @@ type Config struct {
 	CHAP    CHAP
 	// Responder, if set, replaces CHAP.Secret.
 	Responder Responder
+	// ObserveAuthentication, unless it is nil, is called when a portal has accepted the credentials. The rest of a login can wait for its disk.
+	ObserveAuthentication func()
 	// FlushReceipt is the latest one received from this unit on earlier sessions.
 	FlushReceipt base.FlushReceipt
 	// StoreFlushReceipt, unless it is nil, receives each later one before the command that carried it completes. It must not block.

@@ -55,6 +55,9 @@ func (n *negotiator) negotiate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if n.config.ObserveAuthentication != nil {
+		n.config.ObserveAuthentication()
+	}
 	var offer iscsi.Text
 	offer.Add("HeaderDigest", "None")
 	offer.Add("DataDigest", "None")

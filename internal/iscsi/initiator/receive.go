@@ -149,6 +149,7 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 	if hasStatus {
 		r.tasks[tag] = nil
 		r.freeTags = append(r.freeTags, tag)
+		r.hasNeighbor = r.header.Flags()&iscsi.FlagNeighbor != 0
 		if !r.limits.isFencefsUnit {
 			r.sequencer.complete(command, &r.waiting)
 			r.mustSend = r.mustSend || r.waiting.head != nil

@@ -71,6 +71,16 @@ func (s *Session) ScheduleSend() {
 	}
 }
 
+// SendInBackground is Send on another goroutine, so that the caller prepares its next commands during the socket's copy.
+func (s *Session) SendInBackground() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isSending {
+		s.isSending = true
+		eventloop.StartGoroutine(func() { s.sender.SendBlocking(nil) })
+	}
+}
+
 func (s *Session) buildBatch() [][]byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -74,8 +74,9 @@ type Session struct {
 	done              chan struct{}
 	storeFlushReceipt func(base.FlushReceipt)
 
-	guard atomic.Pointer[identityGuard] // Set by RequireDesignator.
-	batch batch                         // Owned by the goroutine that set isSending.
+	guard   atomic.Pointer[identityGuard] // Set by RequireDesignator.
+	stamper atomic.Pointer[flushStamper]  // Set by StampFlushes.
+	batch   batch                         // Owned by the goroutine that set isSending.
 
 	mutex        sync.Mutex
 	senderIdle   sync.Cond
@@ -90,10 +91,12 @@ type Session struct {
 	maxCmdSN     uint32
 	expStatSN    uint32
 	flushReceipt base.FlushReceipt
+	hasNeighbor  bool // From the latest status.
 	isWatched    bool // A silence check is scheduled.
 	silentTicks  int
-	err          error // The first failure.
-	hasEnded     bool  // The receiver has taken the remaining commands.
+	progress     rawsocket.Progress // At the last silent tick from ticksUntilPing on.
+	err          error              // The first failure.
+	hasEnded     bool               // The receiver has taken the remaining commands.
 }
 
 // pdu is a request other than a SCSI Command. It owns its data.
@@ -187,6 +190,13 @@ func (s *Session) IsThirdParty() bool { return !s.limits.isFencefsUnit }
 
 // Portal returns the address that accepted the login.
 func (s *Session) Portal() string { return s.portal }
+
+// HasNeighbor reports whether the latest status had iscsi.FlagNeighbor. It is updated before that command's completion.
+func (s *Session) HasNeighbor() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasNeighbor
+}
 
 // FlushReceipt returns the latest flush receipt from the unit. It is
 // updated before the completion of the command that carried it.

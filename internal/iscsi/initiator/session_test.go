@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,10 @@ func startSession(t *testing.T, silenceTimeout time.Duration) (*Session, *script
 // logInToScriptedTarget is startSession for a target that answers iscsi.KeyFlushReceipt with receiptAnswer.
 func logInToScriptedTarget(t *testing.T, silenceTimeout time.Duration, receiptAnswer string) (*Session, *scriptedTarget) {
 	local, remote := net.Pipe()
+	return logInOver(t, local, remote, silenceTimeout, receiptAnswer)
+}
+
+func logInOver(t *testing.T, local, remote net.Conn, silenceTimeout time.Duration, receiptAnswer string) (*Session, *scriptedTarget) {
 	target := &scriptedTarget{t: t, conn: remote, requests: make(chan pdu, 16), results: make(chan error, 16), maxCmdSN: 1}
 	go target.readRequests(receiptAnswer)
 	session, err := Login(t.Context(), Config{
@@ -236,6 +241,35 @@ func TestOnlyASilentTargetTimesOut(t *testing.T) {
 		}
 		target.expectResult(ErrSessionLost)
 	})
+}
+
+func TestSessionOutlastsASendQueueThatDrainsSlowly(t *testing.T) {
+	t.Parallel()
+	const silenceTimeout, size = time.Second, 8 << 20
+	listener, err := (&net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096))
+		})
+	}}).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	local, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	remote, err := listener.Accept()
+	require.NoError(t, err)
+	defer remote.Close()
+	session, target := logInOver(t, local, remote, silenceTimeout, "5.ab")
+	target.startCommand(session, Command{CDB: scsi.NewWrite(0, size/base.SectorSize), Output: make([]byte, size)})
+	<-target.requests
+	r2t := iscsi.NewHeader(iscsi.OpR2T, iscsi.FlagFinal, 0)
+	r2t.Set(iscsi.FieldBufferOffset, 512)
+	r2t.Set(iscsi.FieldDesiredLength, size-512)
+	target.sendPDU(r2t, 0, nil)
+	for startTime := time.Now(); time.Since(startTime) < 2*silenceTimeout; time.Sleep(time.Millisecond) {
+		<-target.requests
+	}
+	require.NoError(t, session.Err())
+	target.expectResult(ErrSessionLost) // The target has stopped reading.
 }
 
 func FuzzReceive(f *testing.F) {

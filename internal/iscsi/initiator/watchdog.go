@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/rawsocket"
 )
 
 const (
@@ -29,12 +30,23 @@ func (s *Session) watchLocked() {
 // checkSilence tells a slow target, which answers pings, from an unreachable one.
 func (s *Session) checkSilence() {
 	s.mutex.Lock()
+	needsProgress := s.silentTicks+1 >= ticksUntilPing
+	s.mutex.Unlock()
+	var progress rawsocket.Progress
+	if needsProgress {
+		progress = s.conn.GetProgress()
+	}
+	s.mutex.Lock()
 	s.isWatched = false
 	if isIdle := len(s.tasks) == len(s.freeTags) && s.waiting.head == nil; isIdle {
 		s.mutex.Unlock()
 		return
 	}
 	s.silentTicks++
+	if s.silentTicks > ticksUntilPing && progress.IsDrainingSince(s.progress) {
+		s.silentTicks = ticksUntilPing + 1 // The ping is behind data on a congested path.
+	}
+	s.progress = progress
 	silentTicks := s.silentTicks
 	if silentTicks == ticksUntilPing {
 		s.replies = append(s.replies, newNOPOut(s.lun, pingTag, iscsi.ReservedTag))

@@ -1,9 +1,7 @@
 package target
 
 import (
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"sync"
 	"sync/atomic"
 
@@ -20,8 +18,6 @@ const (
 	maxDelayedLength = 8 << 10
 )
 
-var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // Result is the outcome of a task.
 type Result struct {
 	// Err is nil or a *scsi.StatusError. Any other error means that the outcome
@@ -29,6 +25,8 @@ type Result struct {
 	Err error
 	// Data is the data that the command returns.
 	Data []byte
+	// Buffer is nil, or the result of NewDataBuffer that holds Data. Complete takes it over, which saves a copy.
+	Buffer *[]byte
 	// ConsumedLength is the amount of output data that the CDB calls for.
 	ConsumedLength int
 }
@@ -37,10 +35,10 @@ type Result struct {
 type sender struct {
 	socketMutex sync.Mutex // Held across socket writes; taken before mutex.
 	isScheduled atomic.Bool
+	hasNeighbor atomic.Bool
 
 	mutex            sync.Mutex // Never held across I/O.
-	unsent           *[]byte    // Nil if there is nothing to send.
-	unsentDataLength int        // The Data-In in unsent.
+	unsent           *output    // Nil if there is nothing to send.
 	isUrgent         bool       // unsent must not wait for a flush.
 	statSN           uint32
 	expCmdSN         uint32
@@ -51,6 +49,10 @@ type sender struct {
 // Complete queues the response to task. It never waits for the socket. Outside
 // Nexus.Execute, the caller must call ScheduleSend afterwards.
 func (s *Session) Complete(task *Task, result Result) {
+	if result.Buffer != nil && (len(result.Data) < minReferencedLength || result.Err != nil) {
+		defer dataBuffers.Put(result.Buffer)
+		result.Buffer = nil
+	}
 	var outcome scsi.StatusError
 	if result.Err != nil {
 		statusError, ok := errors.AsType[*scsi.StatusError](result.Err)
@@ -66,14 +68,14 @@ func (s *Session) Complete(task *Task, result Result) {
 	s.sender.outstandingCount--
 	length := len(result.Data) + result.ConsumedLength
 	if data := result.Data[:min(len(result.Data), task.GetInputLength())]; len(data) > 0 {
-		s.appendDataInLocked(task, data, length)
+		s.appendDataInLocked(task, data, length, result.Buffer)
 		return
 	}
 	var sense []byte
 	if outcome.Status == scsi.StatusCheckCondition {
 		sense = outcome.Sense.AppendFixed([]byte{0, scsi.FixedSenseSize})
 	}
-	header := iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(sense))
+	header := iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal|s.getNeighborFlag(), len(sense))
 	header[3] = byte(outcome.Status)
 	header.Set(iscsi.FieldTaskTag, task.tag)
 	expectedLength := task.expectedLength
@@ -87,6 +89,16 @@ func (s *Session) Complete(task *Task, result Result) {
 	s.appendPDULocked(&header, sense)
 }
 
+// SetHasNeighbor selects iscsi.FlagNeighbor for the later responses.
+func (s *Session) SetHasNeighbor(hasNeighbor bool) { s.sender.hasNeighbor.Store(hasNeighbor) }
+
+func (s *Session) getNeighborFlag() byte {
+	if s.parameters.hasFlushReceipt && s.sender.hasNeighbor.Load() {
+		return iscsi.FlagNeighbor
+	}
+	return 0
+}
+
 // Discard ends a task that a task management function aborted. It gets no response.
 func (s *Session) Discard(*Task) {
 	s.sender.mutex.Lock()
@@ -94,44 +106,21 @@ func (s *Session) Discard(*Task) {
 	s.sender.outstandingCount--
 }
 
-// ScheduleSend has the queued responses written by another goroutine.
-func (s *Session) ScheduleSend() {
-	if !s.sender.isScheduled.Swap(true) {
-		go s.sendResponses()
-	}
-}
-
-// sendResponses writes the queued responses. It blocks while the initiator does not read.
-func (s *Session) sendResponses() {
-	s.sender.socketMutex.Lock()
-	defer s.sender.socketMutex.Unlock()
-	s.sender.isScheduled.Store(false)
-	s.sender.mutex.Lock()
-	buffer, dataLength := s.sender.unsent, s.sender.unsentDataLength
-	s.sender.unsent, s.sender.unsentDataLength, s.sender.isUrgent = nil, 0, false
-	s.sender.mutex.Unlock()
-	defer s.AddBufferedLength(-dataLength)
-	if buffer == nil || s.waitForNetwork() != nil {
+// appendDataInLocked queues data as Data-In PDUs, the last of which carries GOOD (§11.7). It copies data unless buffer holds it.
+func (s *Session) appendDataInLocked(task *Task, data []byte, commandLength int, buffer *[]byte) {
+	unsent := s.sender.openOutputLocked()
+	if unsent.dataLength += len(data); !s.AddBufferedLength(len(data)) {
 		return
 	}
-	if _, err := s.conn.Write(*buffer); err != nil {
-		s.Close()
-	}
-	*buffer = (*buffer)[:0]
-	sendBuffers.Put(buffer)
-}
-
-// appendDataInLocked queues data as Data-In PDUs, the last of which carries GOOD (§11.7).
-func (s *Session) appendDataInLocked(task *Task, data []byte, commandLength int) {
-	if s.sender.unsentDataLength += len(data); !s.AddBufferedLength(len(data)) {
-		return
+	if buffer != nil {
+		unsent.buffers = append(unsent.buffers, buffer)
 	}
 	burstLength := s.parameters.maxBurstLength
 	for offset, dataSN := 0, uint32(0); offset < len(data); dataSN++ {
 		end := min(len(data), offset+s.parameters.maxSendLength, offset+burstLength-offset%burstLength)
 		header := iscsi.NewHeader(iscsi.OpDataIn, 0, end-offset)
 		if end == len(data) {
-			header[1] = iscsi.FlagFinal | iscsi.FlagStatus
+			header[1] = iscsi.FlagFinal | iscsi.FlagStatus | s.getNeighborFlag()
 			setResidual(&header, commandLength, task.expectedLength)
 		} else if end%burstLength == 0 {
 			header[1] = iscsi.FlagFinal
@@ -140,7 +129,12 @@ func (s *Session) appendDataInLocked(task *Task, data []byte, commandLength int)
 		header.Set(iscsi.FieldTransferTag, iscsi.ReservedTag)
 		header.Set(iscsi.FieldDataSN, dataSN)
 		header.Set(iscsi.FieldBufferOffset, uint32(offset))
-		s.appendPDULocked(&header, data[offset:end])
+		if buffer == nil {
+			s.appendPDULocked(&header, data[offset:end])
+		} else {
+			s.appendPDULocked(&header, nil)
+			unsent.referenceSegment(data[offset:end], s.parameters.digestSizes.data)
+		}
 		offset = end
 	}
 }
@@ -176,23 +170,12 @@ func (s *Session) appendPDULocked(header *iscsi.Header, data []byte) {
 		sender.statSN++
 	}
 
-	sender.isUrgent = sender.isUrgent || header.Opcode() != iscsi.OpResponse || sender.unsent != nil && len(*sender.unsent) > maxDelayedLength
-	if sender.unsent == nil {
-		sender.unsent = sendBuffers.Get().(*[]byte)
-	}
-	*sender.unsent = appendSegment(*sender.unsent, header[:], s.parameters.digestSizes.header)
+	unsent := sender.openOutputLocked()
+	sender.isUrgent = sender.isUrgent || header.Opcode() != iscsi.OpResponse || len(unsent.copied) > maxDelayedLength
+	unsent.appendSegment(header[:], s.parameters.digestSizes.header)
 	if len(data) > 0 {
-		*sender.unsent = appendSegment(*sender.unsent, data, s.parameters.digestSizes.data)
+		unsent.appendSegment(data, s.parameters.digestSizes.data)
 	}
-}
-
-func appendSegment(buffer, segment []byte, digestSize int) []byte {
-	start := len(buffer)
-	buffer = append(append(buffer, segment...), "\x00\x00\x00"[:iscsi.PaddingLength(len(segment))]...)
-	if digestSize == 0 {
-		return buffer
-	}
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
 // acceptCommandNumber reports whether to deliver request (§4.2.2.1). One

@@ -92,6 +92,12 @@ func requireResponses(t *testing.T, output []byte, digests digestSizes, expected
 
 type fields map[iscsi.Field]uint32
 
+func appendSegment(buffer, segment []byte, digestSize int) []byte {
+	encoded := output{copied: buffer}
+	encoded.appendSegment(segment, digestSize)
+	return encoded.copied
+}
+
 func encodePDU(opcode iscsi.Opcode, flags byte, values fields, data []byte) []byte {
 	header := iscsi.NewHeader(opcode, flags, len(data))
 	for field, value := range values {

@@ -17,7 +17,7 @@ type Table interface {
 	// Init makes the table empty and records its later changes in log.
 	Init(log *UndoLog)
 	// CopyFrom replaces the rows with those of source, which has the same type.
-	// It counts as a write to source.
+	// It may overlap reads of source, but neither a write nor another copy.
 	CopyFrom(source Table)
 	// Len returns the number of rows.
 	Len() int

@@ -40,5 +40,10 @@ func (t *Tally[K]) Total() int64 { return t.total }
 // All iterates over the sums that are not 0, in key order.
 func (t *Tally[K]) All() iter.Seq2[K, int64] { return t.sums.Scan }
 
-// CopyFrom replaces the sums with those of source, in constant time. It counts as a write to source.
+// ScanFrom is All from first on.
+func (t *Tally[K]) ScanFrom(first K) iter.Seq2[K, int64] {
+	return func(yield func(K, int64) bool) { t.sums.Ascend(first, yield) }
+}
+
+// CopyFrom replaces the sums with those of source, in constant time, under the conditions of Table.CopyFrom.
 func (t *Tally[K]) CopyFrom(source *Tally[K]) { t.sums, t.total = *source.sums.Copy(), source.total }

@@ -3,7 +3,6 @@ package companion
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 
@@ -108,8 +107,8 @@ func (c Client) RegrantRange(ctx context.Context, client base.ClientID, key base
 }
 
 // CreateImage creates a thin image, or an ordinary sparse file if isShared, in the root directory.
-func (c Client) CreateImage(ctx context.Context, client base.ClientID, name string, size uint64, isShared bool) error {
-	arguments := CreateArguments{Client: uint64(client), Name: []byte(name), Size: size, IsShared: isShared}
-	rand.Read(arguments.Verifier[:])
+// A repetition needs the same random verifier, because the image can exist after ERR_DELAY.
+func (c Client) CreateImage(ctx context.Context, client base.ClientID, name string, size uint64, isShared bool, verifier [8]byte) error {
+	arguments := CreateArguments{Client: uint64(client), Name: []byte(name), Size: size, IsShared: isShared, Verifier: verifier}
 	return c.callForStatus(ctx, procedureCreateImage, &arguments)
 }

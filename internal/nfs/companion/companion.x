@@ -5,7 +5,6 @@ const MAX_OWNER_LENGTH = 1024;
 const MAX_SERVER_COUNT = 64;
 const MAX_PORTAL_COUNT = 8;
 const MAX_UNIT_COUNT = 1024;
-const MAX_SAVED_SECTOR_COUNT = 16384;
 const MAX_PREDECESSOR_COUNT = 256;
 
 enum status {
@@ -40,8 +39,6 @@ enum status {
     ERR_NO_SPACE = 14,
     /* The cluster's version lacks the procedure. At version 1, use ATTACH_IMAGE and TAKE_IMAGE. */
     ERR_UNSUPPORTED = 20,
-    /* The heartbeat has succeeded, and a third-party unit waits for PRESENT_SAVED_WRITES. */
-    ERR_WRITES_AWAITED = 15,
     /* Another attachment of the image is live. */
     ERR_IN_USE = 21,
     /* The guest's previous attachment may have left writes or requests behind. */
@@ -97,26 +94,21 @@ struct receipts_arguments {
     flush_witness witnesses<MAX_UNIT_COUNT>;
 };
 
-struct saved_sector {
-    unsigned int unit;
-    unsigned hyper offset;
-    /* CRC-32 of its 512 bytes. */
-    unsigned int checksum;
-};
-
-struct saved_writes {
-    unsigned hyper key;
-    unsigned hyper file;
-    /* The client has lost the layout since. */
-    bool is_earlier;
-    saved_sector sectors<MAX_SAVED_SECTOR_COUNT>;
-};
-
-struct saved_writes_arguments {
+struct stamp_slot_arguments {
     unsigned hyper client;
     unsigned hyper key;
-    /* The first element for a key and a file counts. A file that is missing under key has no saved write since its last grant. */
-    saved_writes files<MAX_SAVED_SECTOR_COUNT>;
+    /* The third-party unit, and the client's latest stamp on it, if any. */
+    flush_witness witness;
+};
+
+struct stamp_slot_result {
+    status status;
+    /* The block that the key writes after each flush. */
+    unsigned hyper offset;
+    /* Its counter has been at least this. */
+    unsigned hyper flush_counter;
+    /* That of the witness of each stamp in the block. */
+    unsigned hyper flush_signature;
 };
 
 struct units_arguments {
@@ -143,6 +135,11 @@ struct unit_login {
 struct units_result {
     status status;
     unit_login units<MAX_UNIT_COUNT>;
+};
+
+struct unit_ids_result {
+    status status;
+    unsigned int units<MAX_UNIT_COUNT>;
 };
 
 struct attach_arguments {
@@ -346,10 +343,46 @@ struct disk_arguments {
     unsigned hyper file;
 };
 
+const MAX_LIMIT_COUNT = 64;
+
+/* A base.LimitSetting. */
+struct limit_setting {
+    string name<MAX_NAME_LENGTH>;
+    unsigned hyper value;
+};
+
 /* The fields of client.DiskProperties. */
 struct disk_result {
     status status;
     bool has_hashed_serial;
+    unsigned int sector_size;
+    limit_setting limits<MAX_LIMIT_COUNT>;
+};
+
+const MAX_REPORTED_FILE_COUNT = 256;
+
+/* A base.IOCounters. */
+struct request_counters {
+    unsigned hyper read_count;
+    unsigned hyper read_bytes;
+    unsigned hyper write_count;
+    unsigned hyper write_bytes;
+    unsigned hyper discard_count;
+    unsigned hyper discard_bytes;
+    unsigned hyper flush_count;
+};
+
+struct file_counters {
+    unsigned hyper file;
+    request_counters counters;
+};
+
+/* A base.IOReport. */
+struct report_arguments {
+    unsigned hyper client;
+    unsigned hyper reporter;
+    unsigned hyper sequence;
+    file_counters files<MAX_REPORTED_FILE_COUNT>;
 };
 
 const MAX_SNAPSHOT_COUNT = 256;
@@ -547,6 +580,7 @@ program COMPANION_PROGRAM {
         status_result CONFIRM_KEY(key_arguments) = 4;
         status_result RETIRE_KEY(key_arguments) = 5;
         units_result GET_UNITS(units_arguments) = 6;
+        unit_ids_result LIST_FILE_UNITS(disk_arguments) = 12;
         status_result DETACH_IMAGE(attach_arguments) = 9;
         status_result REGRANT(regrant_arguments) = 10;
         status_result CREATE_IMAGE(create_arguments) = 11;
@@ -565,6 +599,7 @@ program COMPANION_PROGRAM {
         role_result OPEN_CONSISTENT(open_arguments) = 35;
         sources_result QUERY_SOURCES(sources_arguments) = 36;
         disk_result GET_DISK(disk_arguments) = 37;
+        status_result REPORT_IO(report_arguments) = 38;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
         status_result SET_RETENTION(retention_arguments) = 60;
@@ -576,7 +611,7 @@ program COMPANION_PROGRAM {
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
         status_result DECLARE_VERSION(version_arguments) = 68;
-        status_result PRESENT_SAVED_WRITES(saved_writes_arguments) = 59;
+        stamp_slot_result GET_STAMP_SLOT(stamp_slot_arguments) = 59;
         status_result RECORD_RECEIPTS(receipts_arguments) = 69;
         evidence_result GET_EVIDENCE(evidence_arguments) = 70;
         status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;

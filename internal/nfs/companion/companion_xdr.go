@@ -19,8 +19,6 @@ const MAX_PORTAL_COUNT = 8
 
 const MAX_UNIT_COUNT = 1024
 
-const MAX_SAVED_SECTOR_COUNT = 16384
-
 const MAX_PREDECESSOR_COUNT = 256
 
 // Type definition "status".
@@ -87,8 +85,6 @@ const ERR_STALE_CLIENT Status = 3
 
 const ERR_UNSUPPORTED Status = 20
 
-const ERR_WRITES_AWAITED Status = 15
-
 const OK Status = 0
 
 var Status_name = map[Status]string{
@@ -109,7 +105,6 @@ var Status_name = map[Status]string{
 	8:  "ERR_RANGE_LOST",
 	3:  "ERR_STALE_CLIENT",
 	20: "ERR_UNSUPPORTED",
-	15: "ERR_WRITES_AWAITED",
 	0:  "OK",
 }
 
@@ -747,221 +742,15 @@ func (m *ReceiptsArguments) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
-// Type definition "saved_sector".
+// Type definition "stamp_slot_arguments".
 
-type SavedSector struct {
-	Unit     uint32
-	Offset   uint64
-	Checksum uint32
+type StampSlotArguments struct {
+	Client  uint64
+	Key     uint64
+	Witness FlushWitness
 }
 
-func (m *SavedSector) ReadFrom(r io.Reader) (nTotal int64, err error) {
-	var nField int64
-	{
-		mSave := &m.Unit
-		var m uint32
-		m, nField, err = runtime.ReadUnsignedInt(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Offset
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Checksum
-		var m uint32
-		m, nField, err = runtime.ReadUnsignedInt(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-done:
-	return
-}
-
-func (m *SavedSector) WriteTo(w io.Writer) (nTotal int64, err error) {
-	var nField int64
-	{
-		m := m.Unit
-		nField, err = runtime.WriteUnsignedInt(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Offset
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Checksum
-		nField, err = runtime.WriteUnsignedInt(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-done:
-	return
-}
-
-const SavedSectorEncodedSizeBytes = 16
-
-// Type definition "saved_writes".
-
-type SavedWrites struct {
-	Key       uint64
-	File      uint64
-	IsEarlier bool
-	Sectors   []SavedSector
-}
-
-func (m *SavedWrites) ReadFrom(r io.Reader) (nTotal int64, err error) {
-	var nField int64
-	{
-		mSave := &m.Key
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.File
-		var m uint64
-		m, nField, err = runtime.ReadUnsignedHyper(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.IsEarlier
-		var m bool
-		m, nField, err = runtime.ReadBool(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		*mSave = m
-	}
-	{
-		mSave := &m.Sectors
-		var m []SavedSector
-		var nElements uint32
-		nElements, nField, err = runtime.ReadUnsignedInt(r)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		if nElements > 16384 {
-			err = fmt.Errorf("size of %d elements exceeds saved_writes.sectors's maximum of 16384 elements", nElements)
-			goto done
-		}
-		for nElements > 0 {
-			nElements--
-			m = append(m, SavedSector{})
-			m := &m[len(m)-1]
-			nField, err = m.ReadFrom(r)
-			nTotal += nField
-			if err != nil {
-				goto done
-			}
-		}
-		*mSave = m
-	}
-done:
-	return
-}
-
-func (m *SavedWrites) WriteTo(w io.Writer) (nTotal int64, err error) {
-	var nField int64
-	{
-		m := m.Key
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.File
-		nField, err = runtime.WriteUnsignedHyper(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.IsEarlier
-		nField, err = runtime.WriteBool(w, m)
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-	}
-	{
-		m := m.Sectors
-		if uint(len(m)) > 16384 {
-			err = fmt.Errorf("size of %d elements exceeds saved_writes.sectors's maximum of 16384 elements", len(m))
-			goto done
-		}
-		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
-		nTotal += nField
-		if err != nil {
-			goto done
-		}
-		for _, m := range m {
-			nField, err = m.WriteTo(w)
-			nTotal += nField
-			if err != nil {
-				goto done
-			}
-		}
-	}
-done:
-	return
-}
-
-func (m *SavedWrites) GetEncodedSizeBytes() (nTotal int) {
-	nTotal += 8
-	nTotal += 8
-	nTotal += 4
-	{
-		m := m.Sectors
-		nTotal += 4 + 16*len(m)
-	}
-	return
-}
-
-// Type definition "saved_writes_arguments".
-
-type SavedWritesArguments struct {
-	Client uint64
-	Key    uint64
-	Files  []SavedWrites
-}
-
-func (m *SavedWritesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+func (m *StampSlotArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
 	var nField int64
 	{
 		mSave := &m.Client
@@ -984,35 +773,18 @@ func (m *SavedWritesArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		*mSave = m
 	}
 	{
-		mSave := &m.Files
-		var m []SavedWrites
-		var nElements uint32
-		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		m := &m.Witness
+		nField, err = m.ReadFrom(r)
 		nTotal += nField
 		if err != nil {
 			goto done
 		}
-		if nElements > 16384 {
-			err = fmt.Errorf("size of %d elements exceeds saved_writes_arguments.files's maximum of 16384 elements", nElements)
-			goto done
-		}
-		for nElements > 0 {
-			nElements--
-			m = append(m, SavedWrites{})
-			m := &m[len(m)-1]
-			nField, err = m.ReadFrom(r)
-			nTotal += nField
-			if err != nil {
-				goto done
-			}
-		}
-		*mSave = m
 	}
 done:
 	return
 }
 
-func (m *SavedWritesArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+func (m *StampSlotArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
 	var nField int64
 	{
 		m := m.Client
@@ -1031,40 +803,113 @@ func (m *SavedWritesArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
 		}
 	}
 	{
-		m := m.Files
-		if uint(len(m)) > 16384 {
-			err = fmt.Errorf("size of %d elements exceeds saved_writes_arguments.files's maximum of 16384 elements", len(m))
-			goto done
-		}
-		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		m := &m.Witness
+		nField, err = m.WriteTo(w)
 		nTotal += nField
 		if err != nil {
 			goto done
-		}
-		for _, m := range m {
-			nField, err = m.WriteTo(w)
-			nTotal += nField
-			if err != nil {
-				goto done
-			}
 		}
 	}
 done:
 	return
 }
 
-func (m *SavedWritesArguments) GetEncodedSizeBytes() (nTotal int) {
-	nTotal += 8
-	nTotal += 8
+const StampSlotArgumentsEncodedSizeBytes = 36
+
+// Type definition "stamp_slot_result".
+
+type StampSlotResult struct {
+	Status         Status
+	Offset         uint64
+	FlushCounter   uint64
+	FlushSignature uint64
+}
+
+func (m *StampSlotResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
 	{
-		m := m.Files
-		nTotal += 4
-		for _, m := range m {
-			nTotal += m.GetEncodedSizeBytes()
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
 		}
+		*mSave = m
 	}
+	{
+		mSave := &m.Offset
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.FlushCounter
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.FlushSignature
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
 	return
 }
+
+func (m *StampSlotResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Offset
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.FlushCounter
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.FlushSignature
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const StampSlotResultEncodedSizeBytes = 28
 
 // Type definition "units_arguments".
 
@@ -1477,6 +1322,97 @@ func (m *UnitsResult) GetEncodedSizeBytes() (nTotal int) {
 		for _, m := range m {
 			nTotal += m.GetEncodedSizeBytes()
 		}
+	}
+	return
+}
+
+// Type definition "unit_ids_result".
+
+type UnitIdsResult struct {
+	Status Status
+	Units  []uint32
+}
+
+func (m *UnitIdsResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Units
+		var m []uint32
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds unit_ids_result.units's maximum of 1024 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			mParent := &m
+			var m uint32
+			m, nField, err = runtime.ReadUnsignedInt(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+			*mParent = append(*mParent, m)
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *UnitIdsResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Units
+		if uint(len(m)) > 1024 {
+			err = fmt.Errorf("size of %d elements exceeds unit_ids_result.units's maximum of 1024 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = runtime.WriteUnsignedInt(w, m)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *UnitIdsResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	{
+		m := m.Units
+		nTotal += 4 + 4*len(m)
 	}
 	return
 }
@@ -3558,11 +3494,79 @@ done:
 
 const DiskArgumentsEncodedSizeBytes = 16
 
+const MAX_LIMIT_COUNT = 64
+
+// Type definition "limit_setting".
+
+type LimitSetting struct {
+	Name  string
+	Value uint64
+}
+
+func (m *LimitSetting) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Name
+		var m string
+		m, nField, err = runtime.ReadASCIIString(r, 255)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Value
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *LimitSetting) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Name
+		nField, err = runtime.WriteASCIIString(w, 255, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Value
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *LimitSetting) GetEncodedSizeBytes() (nTotal int) {
+	{
+		m := m.Name
+		nTotal += (len(m) + 7) &^ 3
+	}
+	nTotal += 8
+	return
+}
+
 // Type definition "disk_result".
 
 type DiskResult struct {
 	Status          Status
 	HasHashedSerial bool
+	SectorSize      uint32
+	Limits          []LimitSetting
 }
 
 func (m *DiskResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
@@ -3584,6 +3588,41 @@ func (m *DiskResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
 		nTotal += nField
 		if err != nil {
 			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.SectorSize
+		var m uint32
+		m, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Limits
+		var m []LimitSetting
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 64 {
+			err = fmt.Errorf("size of %d elements exceeds disk_result.limits's maximum of 64 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, LimitSetting{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
 		}
 		*mSave = m
 	}
@@ -3609,11 +3648,389 @@ func (m *DiskResult) WriteTo(w io.Writer) (nTotal int64, err error) {
 			goto done
 		}
 	}
+	{
+		m := m.SectorSize
+		nField, err = runtime.WriteUnsignedInt(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Limits
+		if uint(len(m)) > 64 {
+			err = fmt.Errorf("size of %d elements exceeds disk_result.limits's maximum of 64 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
 done:
 	return
 }
 
-const DiskResultEncodedSizeBytes = 8
+func (m *DiskResult) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 4
+	nTotal += 4
+	nTotal += 4
+	{
+		m := m.Limits
+		nTotal += 4
+		for _, m := range m {
+			nTotal += m.GetEncodedSizeBytes()
+		}
+	}
+	return
+}
+
+const MAX_REPORTED_FILE_COUNT = 256
+
+// Type definition "request_counters".
+
+type RequestCounters struct {
+	ReadCount    uint64
+	ReadBytes    uint64
+	WriteCount   uint64
+	WriteBytes   uint64
+	DiscardCount uint64
+	DiscardBytes uint64
+	FlushCount   uint64
+}
+
+func (m *RequestCounters) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.ReadCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.ReadBytes
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.WriteCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.WriteBytes
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.DiscardCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.DiscardBytes
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.FlushCount
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *RequestCounters) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.ReadCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.ReadBytes
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.WriteCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.WriteBytes
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.DiscardCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.DiscardBytes
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.FlushCount
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const RequestCountersEncodedSizeBytes = 56
+
+// Type definition "file_counters".
+
+type FileCounters struct {
+	File     uint64
+	Counters RequestCounters
+}
+
+func (m *FileCounters) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.File
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		m := &m.Counters
+		nField, err = m.ReadFrom(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+func (m *FileCounters) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.File
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := &m.Counters
+		nField, err = m.WriteTo(w)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const FileCountersEncodedSizeBytes = 64
+
+// Type definition "report_arguments".
+
+type ReportArguments struct {
+	Client   uint64
+	Reporter uint64
+	Sequence uint64
+	Files    []FileCounters
+}
+
+func (m *ReportArguments) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Client
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Reporter
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Sequence
+		var m uint64
+		m, nField, err = runtime.ReadUnsignedHyper(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.Files
+		var m []FileCounters
+		var nElements uint32
+		nElements, nField, err = runtime.ReadUnsignedInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		if nElements > 256 {
+			err = fmt.Errorf("size of %d elements exceeds report_arguments.files's maximum of 256 elements", nElements)
+			goto done
+		}
+		for nElements > 0 {
+			nElements--
+			m = append(m, FileCounters{})
+			m := &m[len(m)-1]
+			nField, err = m.ReadFrom(r)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *ReportArguments) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Client
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Reporter
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Sequence
+		nField, err = runtime.WriteUnsignedHyper(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.Files
+		if uint(len(m)) > 256 {
+			err = fmt.Errorf("size of %d elements exceeds report_arguments.files's maximum of 256 elements", len(m))
+			goto done
+		}
+		nField, err = runtime.WriteUnsignedInt(w, uint32(len(m)))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		for _, m := range m {
+			nField, err = m.WriteTo(w)
+			nTotal += nField
+			if err != nil {
+				goto done
+			}
+		}
+	}
+done:
+	return
+}
+
+func (m *ReportArguments) GetEncodedSizeBytes() (nTotal int) {
+	nTotal += 8
+	nTotal += 8
+	nTotal += 8
+	{
+		m := m.Files
+		nTotal += 4 + 64*len(m)
+	}
+	return
+}
 
 const MAX_SNAPSHOT_COUNT = 256
 
@@ -6085,6 +6502,7 @@ type CompanionProgram interface {
 	CompanionV1ConfirmKey(context.Context, *KeyArguments) (*StatusResult, error)
 	CompanionV1RetireKey(context.Context, *KeyArguments) (*StatusResult, error)
 	CompanionV1GetUnits(context.Context, *UnitsArguments) (*UnitsResult, error)
+	CompanionV1ListFileUnits(context.Context, *DiskArguments) (*UnitIdsResult, error)
 	CompanionV1DetachImage(context.Context, *AttachArguments) (*StatusResult, error)
 	CompanionV1Regrant(context.Context, *RegrantArguments) (*StatusResult, error)
 	CompanionV1CreateImage(context.Context, *CreateArguments) (*StatusResult, error)
@@ -6102,6 +6520,7 @@ type CompanionProgram interface {
 	CompanionV1OpenConsistent(context.Context, *OpenArguments) (*RoleResult, error)
 	CompanionV1QuerySources(context.Context, *SourcesArguments) (*SourcesResult, error)
 	CompanionV1GetDisk(context.Context, *DiskArguments) (*DiskResult, error)
+	CompanionV1ReportIo(context.Context, *ReportArguments) (*StatusResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
 	CompanionV1ExchangeHistory(context.Context, *HistoryArguments) (*HistoryResult, error)
 	CompanionV1SetRetention(context.Context, *RetentionArguments) (*StatusResult, error)
@@ -6113,7 +6532,7 @@ type CompanionProgram interface {
 	CompanionV1GetRemainder(context.Context, *RemainderArguments) (*RemainderResult, error)
 	CompanionV1GetClusterVersion(context.Context) (*VersionResult, error)
 	CompanionV1DeclareVersion(context.Context, *VersionArguments) (*StatusResult, error)
-	CompanionV1PresentSavedWrites(context.Context, *SavedWritesArguments) (*StatusResult, error)
+	CompanionV1GetStampSlot(context.Context, *StampSlotArguments) (*StampSlotResult, error)
 	CompanionV1RecordReceipts(context.Context, *ReceiptsArguments) (*StatusResult, error)
 	CompanionV1GetEvidence(context.Context, *EvidenceArguments) (*EvidenceResult, error)
 	CompanionV1RecordGuestDisks(context.Context, *GuestDisksArguments) (*StatusResult, error)
@@ -6270,6 +6689,34 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				r.Close()
 				r = nil
 				m, errProc := p.CompanionV1GetUnits(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 12:
+				var a0 DiskArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1ListFileUnits(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}
@@ -6737,7 +7184,35 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				if errProc != nil {
 					return nil, errProc
 				}
-				w := newReturnValue(8)
+				var nTotal int
+				nTotal += m.GetEncodedSizeBytes()
+				w := newReturnValue(nTotal)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 38:
+				var a0 ReportArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
+				m, errProc := p.CompanionV1ReportIo(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(4)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)
@@ -7031,7 +7506,7 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 					}
 				}
 			case 59:
-				var a0 SavedWritesArguments
+				var a0 StampSlotArguments
 				{
 					m := &a0
 					var nField, nTotal int64
@@ -7043,11 +7518,11 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				}
 				r.Close()
 				r = nil
-				m, errProc := p.CompanionV1PresentSavedWrites(ctx, &a0)
+				m, errProc := p.CompanionV1GetStampSlot(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
 				}
-				w := newReturnValue(4)
+				w := newReturnValue(28)
 				{
 					var nField, nTotal int64
 					nField, err = m.WriteTo(w)

@@ -22,12 +22,13 @@
 //  3. SET_RETENTION, and ISSUE_KEY, which returns the live key if there is one.
 //     Layouts and mediated writes both need a live key. RECORD_RECEIPTS precedes them if the client
 //     or its predecessor has had a key. It also precedes each LAYOUTRETURN (safety rule 13).
+//     GET_STAMP_SLOT follows each login to a third-party unit, whose receipts the client writes itself.
 //  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
-//  5. Per unit, eagerly or on first use: GET_UNITS, log in with the key's ISID,
+//  5. Per unit that LIST_FILE_UNITS or a layout names: GET_UNITS, which admits the key there, log in with the key's ISID,
 //     REGISTER once, CONFIRM_KEY, and only then send I/O (safety rule 3). One
 //     CONFIRM_KEY covers every registration that completed before it was sent. A
 //     later session to that unit reuses the ISID and never registers again, except
-//     at a third-party target, where it repeats REGISTER and CONFIRM_KEY.
+//     at a third-party target, or after it has unregistered an idle one, where it repeats REGISTER and CONFIRM_KEY.
 //
 // # Opening a file
 //

@@ -19,8 +19,8 @@ const (
 var (
 	// QueryHandoffProcedure takes a HandoffQuery, and returns a HandoffResult.
 	QueryHandoffProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 2}
-	// ReportResizeProcedure takes the UsageArguments of an open, and returns a StatusResult.
-	ReportResizeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
+	// ReportChangeProcedure takes the UsageArguments of an open, and returns a StatusResult.
+	ReportChangeProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 3}
 	// QueryFingerprintProcedure takes the UsageArguments of a holder, and returns a FingerprintAnswer.
 	QueryFingerprintProcedure = oncrpc.Procedure{Program: GetUsageProcedure.Program, Version: Version, Number: 4}
 )

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	procedurePresentSavedWrites = 59
-	procedureRecordReceipts     = 69
+	procedureGetStampSlot   = 59
+	procedureRecordReceipts = 69
 )
 
 // RecordReceipts returns once the servers' log has witnesses. It does nothing before cluster version 7, when no unit waits for them.
@@ -20,15 +20,14 @@ func (c Client) RecordReceipts(ctx context.Context, client base.ClientID, endedK
 	return err
 }
 
-// PresentSavedWrites answers ERR_WRITES_AWAITED with the latest writes that client, whose key is key, has saved on third-party units.
-func (c Client) PresentSavedWrites(ctx context.Context, client base.ClientID, key base.Key, presented []base.SavedWrites) error {
-	arguments := SavedWritesArguments{Client: uint64(client), Key: uint64(key)}
-	for _, writes := range presented {
-		file := SavedWrites{Key: uint64(writes.Key), File: uint64(writes.File), IsEarlier: writes.IsEarlier}
-		for _, sector := range writes.Sectors {
-			file.Sectors = append(file.Sectors, SavedSector{uint32(sector.Unit), uint64(sector.Offset), sector.Checksum})
-		}
-		arguments.Files = append(arguments.Files, file)
+// GetStampSlot returns the block in which key stamps its flushes of a third-party unit, and a receipt from which to continue.
+// latest is the client's own. It fails with ERR_UNSUPPORTED until the cluster's upgrade has ended.
+func (c Client) GetStampSlot(ctx context.Context, client base.ClientID, key base.Key, unit base.UnitID, latest base.FlushReceipt) (base.DeviceOffset, base.FlushReceipt, error) {
+	var result StampSlotResult
+	witness := FlushWitness{Unit: uint32(unit), FlushCounter: uint64(latest.Counter), FlushSignature: latest.Signature}
+	err := c.call(ctx, procedureGetStampSlot, &StampSlotArguments{uint64(client), uint64(key), witness}, &result, &result.Status)
+	if isUnsupported(err) {
+		err = ERR_UNSUPPORTED
 	}
-	return c.callForStatus(ctx, procedurePresentSavedWrites, &arguments)
+	return base.DeviceOffset(result.Offset), base.FlushReceipt{Counter: base.FlushCounter(result.FlushCounter), Signature: result.FlushSignature}, err
 }

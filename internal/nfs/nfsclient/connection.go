@@ -48,8 +48,6 @@ type Config struct {
 	History *base.HistoryID
 	// StoreHistory, if not nil, runs before the first request to a leader of a new history.
 	StoreHistory func(HistoryChange) error
-	// PresentSavedWrites, if not nil, follows each heartbeat with companion.ERR_WRITES_AWAITED. It must not block.
-	PresentSavedWrites func()
 	// ObserveServers, if not nil, receives each new list of the servers' addresses. It must not block.
 	ObserveServers func(addresses []string)
 	Logger         *slog.Logger
@@ -58,14 +56,15 @@ type Config struct {
 // Connection carries calls to whichever server leads. A call that loses its
 // transport is sent again on the next one, so it fails only when its context ends.
 type Connection struct {
-	config      Config
-	lifetime    context.Context
-	cancel      context.CancelCauseFunc
-	monitorDone chan struct{}
-	servers     serverList
-	dialer      tunnel.Dialer
-	history     *historyBinding
-	session     atomic.Pointer[Session] // The newest session, or nil.
+	config        Config
+	lifetime      context.Context
+	cancel        context.CancelCauseFunc
+	monitorDone   chan struct{}
+	servers       serverList
+	dialer        tunnel.Dialer
+	dialedServers sync.Map // A dialedServer by address.
+	history       *historyBinding
+	session       atomic.Pointer[Session] // The newest session, or nil.
 	// isVersionChecked is set once a leader has passed checkClusterVersion.
 	isVersionChecked atomic.Bool
 
@@ -210,8 +209,6 @@ func (c *Connection) sendHeartbeat(transport *oncrpc.Conn) error {
 		session.expire()
 	case errors.Is(err, companion.ERR_KEY_REVOKED):
 		c.config.Handler.RevokeKey(key, err)
-	case errors.Is(err, companion.ERR_WRITES_AWAITED) && c.config.PresentSavedWrites != nil:
-		c.config.PresentSavedWrites()
 	case errors.Is(err, companion.ERR_NOT_LEADER), errors.Is(err, oncrpc.ErrClosed):
 		return err
 	case c.servers.needsRefresh():

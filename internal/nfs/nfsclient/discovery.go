@@ -98,6 +98,9 @@ func (c *Connection) findLeader(ctx context.Context) (leader *oncrpc.Conn, err e
 
 // waitForLeadership returns a transport to address once that server leads.
 func (c *Connection) waitForLeadership(ctx context.Context, address string) (transport *oncrpc.Conn, err error) {
+	if c.waitWhileLeaderIsReachable(ctx, address); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	for probeInterval := minProbeInterval; ; probeInterval = min(2*probeInterval, maxProbeInterval) {
 		if transport, err = c.probeServer(ctx, address, transport); err == nil {
 			return transport, nil
@@ -120,15 +123,17 @@ func (c *Connection) probeServer(ctx context.Context, address string, transport 
 	defer cancel()
 	if transport == nil {
 		socket, err := c.dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			socket, err = oncrpc.StartTLS(ctx, rawsocket.New(socket), nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS)
-		}
 		if err != nil {
+			return nil, err
+		}
+		raw := rawsocket.New(socket)
+		if socket, err = oncrpc.StartTLS(ctx, raw, nfs.ProgramNumber, nfs.ProgramVersion, c.config.TLS); err != nil {
 			return nil, err
 		}
 		transport = oncrpc.NewConn(socket, oncrpc.Program{
 			Number: nfs.CallbackProgramNumber, Version: nfs.CallbackProgramVersion, Handle: c.handleCallback,
 		}, c.newUsageProgram())
+		c.dialedServers.Store(address, dialedServer{transport, raw})
 	}
 	server := newCompanionClient(transport.Call)
 	err := server.DeclareVersion(ctx)

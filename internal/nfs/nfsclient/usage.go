@@ -17,7 +17,7 @@ type AttachmentHandler interface {
 	QueryHandoff(ctx context.Context, file base.FileID, owner string, stage companion.HandoffStage) companion.HandoffAnswer
 	QueryFingerprint(ctx context.Context, file base.FileID, owner string) companion.FingerprintAnswer
 	QueryActivity(ctx context.Context, file base.FileID, owner string) (base.Activity, error)
-	HandleResize(file base.FileID, owner string)
+	HandleChange(file base.FileID, owner string)
 }
 
 // newUsageProgram serves the program of companion.GetUsageProcedure.
@@ -69,13 +69,13 @@ func dispatchAttachmentCall(ctx context.Context, handler AttachmentHandler, requ
 		}
 		activity, err := handler.QueryActivity(ctx, base.FileID(arguments.File), string(arguments.Owner))
 		return new(companion.EncodeActivity(activity)), err
-	case companion.ReportResizeProcedure.Number:
+	case companion.ReportChangeProcedure.Number:
 		var arguments companion.UsageArguments
 		err := nfs.Unmarshal(request.Arguments, &arguments)
 		if err != nil {
 			return nil, err
 		}
-		handler.HandleResize(base.FileID(arguments.File), string(arguments.Owner))
+		handler.HandleChange(base.FileID(arguments.File), string(arguments.Owner))
 		return new(companion.StatusResult), nil
 	default:
 		return nil, oncrpc.ErrProcedureUnavailable

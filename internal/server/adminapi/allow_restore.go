@@ -3,7 +3,6 @@ package adminapi
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
@@ -17,7 +16,7 @@ func (l leader) allowRestore(ctx context.Context, request admin.NameRequest) (ad
 		file, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "allow restore", file.ID, metadata.AllowRestore{File: file.ID})
 	}
 	if errors.Is(err, metadata.ErrClusterVersion) {
-		err = fmt.Errorf("allow-restore needs cluster version %d; until the upgrade is complete, use the export name %q", base.ClusterVersion7, request.Name+"//incoming")
+		err = newConflictError(admin.CodeUpgradeRequired, "allow-restore needs cluster version %d; until the upgrade is complete, use the export name %q", base.ClusterVersion7, request.Name+"//incoming")
 	}
 	content := file.Content
 	change := admin.LastChange{Generation: content.Generation.Number, Origin: content.Origin, IsShared: !file.IsImage}

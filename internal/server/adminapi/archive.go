@@ -3,6 +3,7 @@ package adminapi
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/admin"
 )
@@ -16,7 +17,7 @@ func isRemedy(path string) bool {
 		admin.FenceHost.Path, admin.ProtectBackup.Path:
 		return true
 	default:
-		return false
+		return slices.Contains(healingPaths, path)
 	}
 }
 

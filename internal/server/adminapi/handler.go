@@ -3,14 +3,15 @@
 package adminapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
@@ -52,34 +53,34 @@ type leader struct {
 	state *metadata.State
 }
 
-// redirectError sends a request on to the leader's admin address.
-type redirectError struct{ address string }
-
-func (e redirectError) Error() string { return "the leader is at " + e.address }
-
 type router struct {
 	Config
 	*http.ServeMux
+	keyLocks *keyLocks
 }
 
 // NewHandler returns the handler of the admin listener.
 func NewHandler(config Config) http.Handler {
-	r := router{config, http.NewServeMux()}
+	r := router{config, http.NewServeMux(), &keyLocks{}}
+	r.HandleFunc("/", refuseUnknownOperation)
 	addQuery(r, admin.GetStatus, leader.getStatus)
 	addQuery(r, admin.CheckCluster, leader.checkCluster)
 	addQuery(r, admin.CheckClusterDeeply, leader.checkClusterDeeply)
 	addQuery(r, admin.ListEvents, leader.listEvents)
+	addQuery(r, admin.ListTasks, leader.listTasks)
 	addChange(r, admin.ProtectBackup, leader.protectBackup)
 	addChange(r, admin.AcknowledgeDisk, leader.acknowledgeDisk)
 
 	addQuery(r, admin.ListImages, leader.listImages)
+	addQuery(r, admin.ListUsage, leader.listUsage)
 	addQuery(r, admin.GetImage, leader.getImage)
-	addChange(r, admin.CreateImage, leader.createImage)
-	addChange(r, admin.DeleteImage, leader.deleteImage)
+	addKeyedChange(r, admin.CreateImage, leader.createImage, nil)
+	addKeyedChange(r, admin.DeleteImage, leader.deleteImage, nil)
 	addChange(r, admin.ResizeImage, leader.resizeImage)
-	addChange(r, admin.RenameImage, leader.renameImage)
+	addKeyedChange(r, admin.RenameImage, leader.renameImage, nil)
 	addChange(r, admin.MoveImage, leader.moveImage)
 	addChange(r, admin.PinImage, leader.pinImage)
+	addChange(r, admin.LimitImage, leader.limitImage)
 	addQuery(r, admin.RelocateImage, leader.relocateImage)
 	addQuery(r, admin.AllowRestore, leader.allowRestore)
 	addQuery(r, admin.WatchImage, leader.watchImage)
@@ -100,17 +101,19 @@ func NewHandler(config Config) http.Handler {
 	addChange(r, admin.RecheckUnit, leader.recheckUnit)
 	addChange(r, admin.AddUnitReplica, leader.addUnitReplica)
 	addChange(r, admin.RemoveUnitReplica, leader.removeUnitReplica)
+	addHealingEndpoints(r)
+	addRebalanceEndpoints(r)
 
 	addChange(r, admin.AddServer, leader.addServer)
 	addChange(r, admin.RemoveServer, leader.removeServer)
 	addEndpoint(r, admin.TrustDisk, config.trustDisk)
 	addEndpoint(r, admin.Bootstrap, config.bootstrap)
 
-	r.HandleFunc("POST "+admin.BackupPath, config.serveBackup)
+	addStream(r, admin.DownloadBackup, config.serveBackup)
 
 	addQuery(r, admin.ListFindings, leader.listFindings)
 	addEndpoint(r, admin.GetServerReport, config.getServerReport)
-	r.HandleFunc("POST "+admin.ServerBackupPath, config.serveServerBackup)
+	addStream(r, admin.DownloadServerBackup, config.serveServerBackup)
 	return restrictServers(r)
 }
 
@@ -121,15 +124,36 @@ func addEndpoint[Request, Response any](r router, endpoint admin.Endpoint[Reques
 		defer cancel()
 		var request Request
 		var response Response
-		err := decodeRequest(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes), &request)
+		key, err := r.acceptKey(writer, httpRequest, endpoint.Repeat)
 		if err == nil {
-			response, err = execute(ctx, request)
+			err = readRequest(writer, httpRequest, &request)
+		}
+		if err == nil && key != "" {
+			var unlock func()
+			if unlock, err = r.keyLocks.lockKey(ctx, key); err == nil {
+				defer unlock()
+			}
+		}
+		if err == nil {
+			response, err = execute(context.WithValue(ctx, idempotencyKey{}, key), request)
 		}
 		if err != nil {
 			writeError(writer, httpRequest, err)
 			return
 		}
 		writeJSON(writer, http.StatusOK, response)
+	})
+}
+
+// addStream serves an operation whose response serve writes.
+func addStream(r router, endpoint admin.Endpoint[admin.Empty, admin.Stream], serve http.HandlerFunc) {
+	r.HandleFunc("POST "+endpoint.Path, func(writer http.ResponseWriter, request *http.Request) {
+		if err := readRequest(writer, request, &admin.Empty{}); err != nil {
+			writeError(writer, request, err)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		serve(writer, request)
 	})
 }
 
@@ -182,13 +206,14 @@ func propose[Result any](l leader, command metadata.Command[Result]) error {
 	return err
 }
 
-// decodeRequest treats an empty body as an empty object, and validates a request that is also a configuration table.
-func decodeRequest(body io.Reader, request any) error {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(request)
-	if errors.Is(err, io.EOF) {
-		err = nil
+// readRequest treats an empty body as an empty object, and validates a request that is also a configuration table.
+func readRequest(writer http.ResponseWriter, httpRequest *http.Request, request any) error {
+	if httpRequest.Header.Get("Expect") != "" { // The automatic 100 Continue would lack admin.KeyRecordedHeader.
+		writer.WriteHeader(http.StatusContinue)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes))
+	if err == nil {
+		err = decodeRequest(body, request)
 	}
 	if table, ok := request.(config.File); ok && err == nil {
 		err = config.Validate(table, "")
@@ -199,21 +224,19 @@ func decodeRequest(body io.Reader, request any) error {
 	return nil
 }
 
-func newError(statusCode int, format string, arguments ...any) error {
-	return &admin.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func writeError(writer http.ResponseWriter, request *http.Request, err error) {
-	statusCode := http.StatusConflict
-	if redirect, ok := errors.AsType[redirectError](err); ok {
-		statusCode = http.StatusTemporaryRedirect
-		writer.Header().Set("Location", "https://"+redirect.address+request.URL.Path)
-	} else if refusal, ok := errors.AsType[*admin.Error](err); ok {
-		statusCode = refusal.StatusCode
-	} else if errors.Is(err, coordinator.ErrTermEnded) || errors.Is(err, replication.ErrLeadershipLost) {
-		statusCode = http.StatusGatewayTimeout
+func decodeRequest(body []byte, request any) error {
+	if !utf8.Valid(body) { // The decoder would replace the invalid bytes, and so merge distinct names.
+		return errors.New("the body is not UTF-8")
 	}
-	writeJSON(writer, statusCode, admin.Error{Message: err.Error()})
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(request); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return errors.New("the body has data after its JSON value")
+	}
+	return nil
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body any) {

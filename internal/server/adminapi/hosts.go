@@ -3,7 +3,6 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -22,7 +21,7 @@ func (l leader) lookupHost(name string) (metadata.Host, error) {
 	return host, nil
 }
 
-func (l leader) listHosts(context.Context, admin.Empty) ([]admin.Host, error) {
+func (l leader) listHosts(_ context.Context, page admin.Page) ([]admin.Host, error) {
 	hosts := convertSlice(l.state.ListHosts(), func(host metadata.Host) admin.Host {
 		result := admin.Host{Name: host.Name, State: admin.HostOffline, IsStock: host.IsOperatorDefined(), Addresses: host.Addresses, Keys: []string{}}
 		if host.Removed {
@@ -50,8 +49,8 @@ func (l leader) listHosts(context.Context, admin.Empty) ([]admin.Host, error) {
 		}
 	}
 	// The administrator counts as a host only during an import or export.
-	return slices.DeleteFunc(hosts, func(host admin.Host) bool {
-		return host.Name == pki.AdminIdentity.Name && host.State == admin.HostOffline
+	return filterItems(hosts, page.Limit, func(host admin.Host) bool {
+		return isInPage(page, host.Name) && (host.Name != pki.AdminIdentity.Name || host.State != admin.HostOffline)
 	}), nil
 }
 
@@ -85,15 +84,15 @@ func (l leader) addStockHost(_ context.Context, request config.StockHost) error 
 func checkStockHostConflict(request config.StockHost, host metadata.Host) error {
 	switch {
 	case host.Name == request.Name && !host.IsOperatorDefined():
-		return fmt.Errorf("host %q is identified by a certificate; choose another name", host.Name)
+		return newConflictError(admin.CodeAlreadyExists, "host %q is identified by a certificate; choose another name", host.Name)
 	case host.Name == request.Name || host.Removed:
 		return nil
 	case request.InitiatorName != "" && strings.EqualFold(host.InitiatorName, request.InitiatorName):
-		return fmt.Errorf("initiator %q belongs to host %q; give each host its own initiator name", host.InitiatorName, host.Name)
+		return newConflictError(admin.CodeAlreadyExists, "initiator %q belongs to host %q; give each host its own initiator name", host.InitiatorName, host.Name)
 	}
 	for _, address := range host.Addresses {
 		if network, err := netip.ParsePrefix(address); err == nil && slices.ContainsFunc(request.Networks, network.Overlaps) {
-			return fmt.Errorf("the addresses overlap %s of host %q; give each host its own addresses", address, host.Name)
+			return newConflictError(admin.CodeAlreadyExists, "the addresses overlap %s of host %q; give each host its own addresses", address, host.Name)
 		}
 	}
 	return nil

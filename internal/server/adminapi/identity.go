@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,5 +46,9 @@ func (l leader) listReplacedDisks() []metadata.DiskRecord {
 }
 
 func (l leader) acknowledgeDisk(_ context.Context, request admin.NameRequest) error {
-	return propose(l, metadata.AcknowledgeDisk{Node: request.Name})
+	err := propose(l, metadata.AcknowledgeDisk{Node: request.Name})
+	if _, unitError := l.state.LookupUnit(request.Name); unitError == nil && errors.Is(err, metadata.ErrNotFound) {
+		return nil // The unit has no warning, as after an earlier request.
+	}
+	return err
 }

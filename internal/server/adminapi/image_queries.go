@@ -8,15 +8,19 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
-func (l leader) listImages(context.Context, admin.Empty) ([]admin.Image, error) {
+func (l leader) listImages(_ context.Context, request admin.ListImagesRequest) ([]admin.Image, error) {
+	isSelected := func(file metadata.File) bool {
+		return (request.HomeUnit == "" || l.getUnitName(file.HomeUnit) == request.HomeUnit) &&
+			(request.AttachedHost == "" || slices.Contains(listAttachedHosts(l.state, file), request.AttachedHost))
+	}
 	images := []admin.Image{}
-	for name, file := range l.scanImages {
+	for name, file := range l.scanImagePage(request.Page, isSelected) {
 		images = append(images, l.describeImage(name, file))
 	}
-	slices.SortFunc(images, func(a, b admin.Image) int { return cmp.Compare(a.Name, b.Name) })
 	return images, nil
 }
 
@@ -31,17 +35,19 @@ func (l leader) scanImages(yield func(string, metadata.File) bool) {
 
 func (l leader) describeImage(name string, file metadata.File) admin.Image {
 	return admin.Image{
-		Name:           name,
-		SizeBytes:      file.Size,
-		AllocatedBytes: l.state.GetAllocatedBytes(file.ID),
-		IsShared:       !file.IsImage,
-		HomeUnit:       l.getUnitName(file.HomeUnit),
-		Holder:         l.getHolder(file),
-		AttachedHosts:  listAttachedHosts(l.state, file),
-		Host:           file.Image.Host,
-		IsPinned:       file.Image.Pinned,
-		IsClone:        file.IsClone(),
-		Parent:         l.getParentName(file),
+		Name:            name,
+		SizeBytes:       file.Size,
+		AllocatedBytes:  l.state.GetAllocatedBytes(file.ID),
+		IsShared:        !file.IsImage,
+		HomeUnit:        l.getUnitName(file.HomeUnit),
+		Holder:          l.getHolder(file),
+		AttachedHosts:   listAttachedHosts(l.state, file),
+		Host:            file.Image.Host,
+		IsPinned:        file.Image.Pinned,
+		IsClone:         file.IsClone(),
+		Parent:          l.getParentName(file),
+		SectorSizeBytes: cmp.Or(file.SectorSize, base.SectorSize),
+		Limits:          describeLimits(file),
 	}
 }
 

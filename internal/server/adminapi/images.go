@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -28,7 +29,7 @@ func (l leader) lookupImage(name string) (metadata.File, error) {
 	case errors.Is(err, metadata.ErrNotFound) || err == nil && file.Type != metadata.TypeRegular:
 		return file, admin.NewNotFoundError("image", name)
 	case err == nil && file.IsSnapshot():
-		return metadata.File{}, fmt.Errorf("%q is a snapshot, not an image; see 'fencefs snapshot --help'", name)
+		return metadata.File{}, newConflictError(admin.CodeInvalidArgument, "%q is a snapshot, not an image; see 'fencefs snapshot --help'", name)
 	}
 	return file, err
 }
@@ -36,7 +37,7 @@ func (l leader) lookupImage(name string) (metadata.File, error) {
 func (l leader) lookupUnsharedImage(name string) (metadata.File, error) {
 	file, err := l.lookupImage(name)
 	if err == nil && !file.IsImage {
-		return file, fmt.Errorf("image %q is shared, so no single host holds it", name)
+		return file, newError(http.StatusConflict, "image %q is shared, so no single host holds it", name)
 	}
 	return file, err
 }
@@ -90,25 +91,26 @@ func (l leader) revokeAttachments(ctx context.Context, file metadata.File) error
 
 func explainExistingImage(err error, name string) error {
 	if errors.Is(err, metadata.ErrExists) {
-		return fmt.Errorf("image %q already exists; choose another name", name)
+		return newConflictError(admin.CodeAlreadyExists, "image %q already exists; choose another name", name)
 	}
 	return err
 }
 
-func (l leader) createImage(_ context.Context, request admin.CreateImageRequest) error {
+func (l leader) createImage(ctx context.Context, request admin.CreateImageRequest) error {
 	if err := l.checkNewImageName(request.Name); err != nil {
 		return err
 	}
 	command := metadata.CreateImage{
-		Directory: metadata.RootID,
-		Name:      request.Name,
-		Size:      request.SizeBytes,
-		Shared:    request.IsShared,
-		Pinned:    request.IsPinned,
-		Placement: metadata.Placement{ExtentSize: request.ExtentSizeBytes, Striped: request.IsStriped},
-		Verifier:  encodeVerifier(request.Verifier),
+		Directory:  metadata.RootID,
+		Name:       request.Name,
+		Size:       request.SizeBytes,
+		Shared:     request.IsShared,
+		Pinned:     request.IsPinned,
+		Placement:  metadata.Placement{ExtentSize: request.ExtentSizeBytes, Striped: request.IsStriped},
+		Verifier:   encodeVerifier(request.Verifier),
+		SectorSize: request.SectorSizeBytes,
 	}
-	return explainExistingImage(propose(l, command), request.Name)
+	return explainExistingImage(coordinator.ProposeEffect(ctx, l.Coordinator, command), request.Name)
 }
 
 func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageRequest) error {
@@ -116,7 +118,7 @@ func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageReques
 		return err
 	}
 	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error {
-		return propose(l, metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force})
+		return coordinator.ProposeEffect(ctx, l.Coordinator, metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force})
 	})
 }
 
@@ -148,7 +150,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 		for { // One command frees a bounded number of extents.
 			resized, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "resize", file.ID, command)
 			if errors.Is(err, metadata.ErrShrinkRefused) {
-				return fmt.Errorf("image %q has more than %v; pass --allow-shrink to discard its end", request.Name, config.Size(request.SizeBytes))
+				return newError(http.StatusConflict, "image %q has more than %v; pass --allow-shrink to discard its end", request.Name, config.Size(request.SizeBytes))
 			}
 			if err != nil || resized.Size == request.SizeBytes {
 				return err
@@ -160,7 +162,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	} else if err = l.checkShrink(ctx, file, request); err == nil {
 		err = l.changeUnusedImage(ctx, request.Name, force, resize)
 	}
-	l.ReportResize(file.ID)
+	l.ReportChange(file.ID)
 	if err != nil {
 		return err
 	}
@@ -198,7 +200,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		}
 	}
 	return l.changeUnusedImage(ctx, request.NewName, request.Force, func() error {
-		return explainExistingImage(propose(l, metadata.Rename{
+		return explainExistingImage(coordinator.ProposeEffect(ctx, l.Coordinator, metadata.Rename{
 			SourceDirectory: metadata.RootID, SourceName: request.Name,
 			TargetDirectory: metadata.RootID, TargetName: request.NewName,
 			NoReplace: !request.Overwrite, Force: request.Force, InheritsSettings: true,
@@ -255,6 +257,9 @@ func (l leader) relocateImage(ctx context.Context, request admin.RelocateImageRe
 	command := metadata.BeginRelocation{File: file.ID, Destination: unit.ID, Flattens: request.Flatten && file.IsClone()}
 	if !command.Flattens && unit.ID == 0 { // A repeated request succeeds.
 		return progress, nil
+	}
+	if err := l.abandonPlannedMove(file.ID, request.Name); err != nil {
+		return progress, err
 	}
 	_, err = l.RelocateBatch(ctx, command)
 	l.View(func(state *metadata.State) {

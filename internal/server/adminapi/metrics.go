@@ -35,6 +35,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("allocated_bytes", "Space that files own.", float64(status.AllocatedBytes))
 	emitGauge("pending_fences", "Fences that some unit has not confirmed.", float64(status.PendingFenceCount))
 	emitGauge("replaced_disks", "Nodes that joined with an empty or replaced disk, until that is acknowledged.", float64(len(l.listReplacedDisks())))
+	collectHealingMetrics(status.Healing, emitGauge)
 	for _, server := range status.Servers {
 		labels = prometheus.Labels{"server": server.Name}
 		emitGauge("server_caught_up", "1 if the server votes and follows the end of the log.", convertBool(server.IsCaughtUp))
@@ -44,11 +45,25 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		emitGauge("unit_in_service", "1 if the unit serves I/O.", convertBool(unit.State == admin.UnitInService))
 		emitGauge("unit_capacity_bytes", "Capacity of the unit.", float64(unit.CapacityBytes))
 		emitGauge("unit_allocated_bytes", "Space that files own on the unit.", float64(unit.AllocatedBytes))
+		emitGauge("unit_missing_copies", "Declared copies of the unit that are removed, down or not in sync.", countMissingCopies(unit))
+		for _, part := range splitFlushTime(unit) {
+			labels = prometheus.Labels{"unit": unit.Name, "part": part.label}
+			emitGauge("unit_flush_seconds", "Recent time of a flush on the primary's disk, the mirror link or the secondary's disk.", part.seconds)
+		}
 		for _, replica := range unit.Replicas {
-			labels["replica"] = replica.Name
+			labels = prometheus.Labels{"unit": unit.Name, "replica": replica.Name}
+			emitGauge("replica_disk_slow", "1 if the replica's disk is slow or hangs.", convertBool(replica.IsDiskSlow || replica.IsDiskHung))
 			emitGauge("replica_in_sync", "1 if the replica is up and has every saved write.", convertBool(replica.IsUp && replica.IsInSync))
 		}
 	}
+}
+
+func countMissingCopies(unit admin.Unit) float64 {
+	count := convertBool(unit.IsMissingReplica)
+	for _, replica := range unit.Replicas {
+		count += convertBool(!replica.IsUp || !replica.IsInSync)
+	}
+	return count
 }
 
 func convertBool(value bool) float64 {

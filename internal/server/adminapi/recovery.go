@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -58,10 +59,10 @@ func (c Config) serveServerBackup(writer http.ResponseWriter, request *http.Requ
 }
 
 func (l leader) listFindings(context.Context, admin.Empty) ([]admin.Finding, error) {
-	findings := []admin.Finding{}
+	findings, listPathsByUnit := []admin.Finding{}, sync.OnceValue(l.state.ListPathsByUnit)
 	for _, unit := range l.state.ListUnits() {
 		if finding, isWaiting := l.diagnoseUnit(unit); isWaiting {
-			finding.Images = l.state.ListUnitPaths(unit.ID)
+			finding.Images = listPathsByUnit()[unit.ID]
 			findings = append(findings, finding)
 		}
 	}
@@ -90,6 +91,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 	name := wait.Replica.Name
 	finding.Subject = "unit " + unit.Name
 	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, and run 'fencefs unit remove %s'", unit.Name)
+	finding.Loss += l.describeOutdatedCopies(unit)
 	switch wait.Kind {
 	case units.WaitNone:
 		return finding, false

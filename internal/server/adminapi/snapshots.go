@@ -11,7 +11,10 @@ import (
 	"strings"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
 func addSnapshotEndpoints(r router) {
@@ -19,11 +22,11 @@ func addSnapshotEndpoints(r router) {
 	addQuery(r, admin.PlanSnapshots, leader.planSnapshots)
 	addQuery(r, admin.ListClones, leader.listClones)
 	addQuery(r, admin.MeasureImage, leader.measureImage)
-	addChange(r, admin.CreateSnapshots, leader.createSnapshots)
-	addChange(r, admin.DeleteSnapshot, leader.deleteSnapshot)
-	addChange(r, admin.RenameSnapshot, leader.renameSnapshot)
-	addChange(r, admin.RollBackImage, leader.rollBackImage)
-	addChange(r, admin.CloneSnapshot, leader.cloneSnapshot)
+	addKeyedChange(r, admin.CreateSnapshots, leader.createSnapshots, func(request admin.CreateSnapshotsRequest) []string { return request.Names })
+	addKeyedChange(r, admin.DeleteSnapshot, leader.deleteSnapshot, nil)
+	addKeyedChange(r, admin.RenameSnapshot, leader.renameSnapshot, nil)
+	addKeyedChange(r, admin.RollBackImage, leader.rollBackImage, func(request admin.SnapshotRequest) []string { return []string{request.Name} })
+	addKeyedChange(r, admin.CloneSnapshot, leader.cloneSnapshot, func(request admin.CloneSnapshotRequest) []string { return request.CloneNames })
 }
 
 // encodeVerifier returns nil for 0.
@@ -73,15 +76,18 @@ func (l leader) checkNewImageName(name string) error {
 	return nil
 }
 
-func (l leader) listSnapshots(_ context.Context, request admin.NameRequest) ([]admin.Snapshot, error) {
+func (l leader) listSnapshots(_ context.Context, request admin.ListSnapshotsRequest) ([]admin.Snapshot, error) {
 	image, err := l.lookupImage(request.Name)
 	if err != nil {
 		return nil, err
 	}
-	return convertSlice(l.state.ListSnapshots(image.ID), func(snapshot metadata.Snapshot) admin.Snapshot {
+	snapshots := filterItems(l.state.ListSnapshots(image.ID), request.Limit, func(snapshot metadata.Snapshot) bool {
+		return uint64(snapshot.ID) > request.AfterID && strings.HasPrefix(snapshot.Name, request.Prefix)
+	})
+	return convertSlice(snapshots, func(snapshot metadata.Snapshot) admin.Snapshot {
 		return admin.Snapshot{
 			Name: snapshot.Name, ID: snapshot.ID, SizeBytes: snapshot.Size, CreateTime: snapshot.CreateTime.Time().UTC(),
-			CloneCount: len(l.state.ListClones(snapshot.ID)),
+			CloneCount: len(l.state.ListClones(snapshot.ID)), ContentID: snapshot.Layering.ContentID,
 		}
 	}), nil
 }
@@ -143,11 +149,11 @@ func (l leader) createSnapshots(ctx context.Context, request admin.CreateSnapsho
 		case err != nil:
 			return err
 		case !image.IsImage:
-			return fmt.Errorf("image %q is shared, and only an image with a single writer can have snapshots", imageName)
+			return newError(http.StatusConflict, "image %q is shared, and only an image with a single writer can have snapshots", imageName)
 		case slices.ContainsFunc(specs, func(spec metadata.SnapshotSpec) bool { return spec.Image == image.ID }):
 			return newError(http.StatusBadRequest, "image %q is in the group twice", imageName)
 		}
-		specs = append(specs, metadata.SnapshotSpec{Image: image.ID, Name: snapshotName})
+		specs = append(specs, metadata.SnapshotSpec{Image: image.ID, Name: snapshotName, ContentID: request.ContentID, Writer: request.Writer})
 	}
 	return l.CreateSnapshots(ctx, specs, encodeVerifier(request.Verifier))
 }
@@ -181,7 +187,18 @@ func (l leader) rollBackImage(ctx context.Context, request admin.SnapshotRequest
 		return rollBack()
 	}
 	imageName, _ := admin.SplitSnapshotName(request.Name)
+	l.releaseKilledImport(ctx, l.state.GetLayer(snapshot.Layering.Layer).File)
 	return l.changeUnusedImage(ctx, imageName, false, rollBack)
+}
+
+// releaseKilledImport ends the attachment of an 'image import-diff' whose lease has ended. Unlike an agent, it never returns to say so.
+func (l leader) releaseKilledImport(ctx context.Context, image base.FileID) {
+	for _, member := range l.GetOwnership(image).ListAttachments(metadata.Role.IsMember) {
+		if member.HasInstancePrefix(pki.AdminIdentity.Name, admin.ImportPrefix) && (member.Client == 0 || l.ExpireLapsedClient(member.Client)) {
+			// After a failure the member stays, and the rollback reports it.
+			_, _ = coordinator.ProposeExclusive(ctx, l.Coordinator, "release", image, metadata.ReleaseAttachment{File: image, Attachment: member.ID})
+		}
+	}
 }
 
 func (l leader) cloneSnapshot(ctx context.Context, request admin.CloneSnapshotRequest) error {
@@ -199,14 +216,14 @@ func (l leader) cloneSnapshot(ctx context.Context, request admin.CloneSnapshotRe
 	return l.CloneSnapshot(ctx, snapshot.ID, specs)
 }
 
-func (l leader) listClones(_ context.Context, request admin.NameRequest) ([]admin.Image, error) {
+func (l leader) listClones(_ context.Context, request admin.ListClonesRequest) ([]admin.Image, error) {
 	file, err := l.lookupImageOrSnapshot(request.Name)
 	if err != nil {
 		return nil, err
 	}
 	clones := convertSlice(l.state.ListClones(file.ID), func(clone metadata.File) admin.Image { return l.describeImage(clone.Image.Name, clone) })
 	slices.SortFunc(clones, func(a, b admin.Image) int { return cmp.Compare(a.Name, b.Name) })
-	return clones, nil
+	return filterItems(clones, request.Limit, func(clone admin.Image) bool { return isInPage(request.Page, clone.Name) }), nil
 }
 
 // getParentName returns "" unless file is a clone of a snapshot that still exists.

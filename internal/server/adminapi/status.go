@@ -21,8 +21,9 @@ func (l leader) getStatus(ctx context.Context, _ admin.Empty) (admin.Status, err
 		problems := l.Units.ListUnnoticedFailures(ctx, l.state.ListUnits())
 		status.IsHealthy, status.Warnings = len(problems) == 0, append(status.Warnings, problems...)
 	}
-	for range l.scanImages {
+	for _, image := range l.scanImages {
 		status.ImageCount++
+		status.ProvisionedBytes += image.Size
 	}
 	for _, host := range l.state.ListHosts() {
 		if !host.Removed && host.Name != pki.AdminIdentity.Name {
@@ -57,13 +58,16 @@ func (l leader) summarizeCluster() admin.Status {
 	if !status.IsHealthy { // Each wait starts with a node that is down.
 		status.Warnings = append(status.Warnings, l.listStallWarnings()...)
 	}
+	healing, healingWarnings := l.Healer.Summarize(l.state)
+	status.Healing, status.Warnings = healing, append(status.Warnings, healingWarnings...)
 	status.Warnings = append(status.Warnings, l.listIdentityWarnings()...)
 	status.Warnings = append(status.Warnings, l.listVersionWarnings()...)
 	status.Warnings = append(status.Warnings, l.listUsageWarnings()...)
 	status.Warnings = append(status.Warnings, l.Units.ListArchiveWarnings()...)
+	status.Warnings = append(status.Warnings, listSlowDiskWarnings(status.Units)...)
 	status.Warnings = append(status.Warnings, l.Units.ListDiskWarnings()...)
 	status.Warnings = append(status.Warnings, l.listPathWarnings()...)
-	status.Warnings = append(status.Warnings, listConversionWarnings(status.Units)...)
+	status.Warnings = append(status.Warnings, listConversionWarnings(status.Units, l.state.GetClusterVersion())...)
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}
@@ -114,12 +118,17 @@ func listHealthProblems(status admin.Status) []string {
 		if unit.State != admin.UnitInService {
 			problems = append(problems, joinDetail(fmt.Sprintf("unit %s is %s", unit.Name, unit.State), unit.Reason))
 		}
+		if unit.IsMissingReplica {
+			problems = append(problems, fmt.Sprintf("unit %[1]s has one copy; run 'fencefs unit add-replica', or 'fencefs acknowledge %[1]s' to keep it unmirrored", unit.Name))
+		}
 		for _, replica := range unit.Replicas {
 			switch {
 			case !replica.IsUp:
 				problems = append(problems, fmt.Sprintf("replica %s is down", replica.Name))
 			case replica.IsDiskHung:
 				problems = append(problems, fmt.Sprintf("the disk of replica %s hangs", replica.Name))
+			case replica.IsOnProbation:
+				problems = append(problems, fmt.Sprintf("replica %s stays out of sync until its disk is fast again", replica.Name))
 			case !replica.IsInSync:
 				problems = append(problems, fmt.Sprintf("replica %s is resynchronizing", replica.Name))
 			}
@@ -132,8 +141,11 @@ func joinDetail(summary, detail string) string {
 	return strings.Trim(summary+": "+detail, ": ")
 }
 
-func (l leader) listEvents(context.Context, admin.Empty) ([]admin.Event, error) {
-	return convertSlice(l.state.ListEvents(0), func(event metadata.Event) admin.Event {
+func (l leader) listEvents(_ context.Context, request admin.ListEventsRequest) ([]admin.Event, error) {
+	events := filterItems(l.state.ListEvents(request.AfterSequence), request.Limit, func(event metadata.Event) bool {
+		return (request.Kind == "" || string(event.Kind) == request.Kind) && (request.Subject == "" || event.Subject == request.Subject)
+	})
+	return convertSlice(events, func(event metadata.Event) admin.Event {
 		return admin.Event{
 			Sequence:        event.Sequence,
 			Time:            event.Time.Time(),

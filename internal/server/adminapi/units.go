@@ -36,17 +36,18 @@ func (l leader) getUnitState(unit metadata.Unit) admin.UnitState {
 
 func (l leader) describeUnit(unit metadata.Unit) admin.Unit {
 	return admin.Unit{
-		Name:          unit.Name,
-		ID:            unit.ID,
-		TargetName:    unit.TargetName,
-		State:         l.getUnitState(unit),
-		Reason:        unit.Reason,
-		Space:         describeSpace(l.state.GetUnitSpace(unit.ID)),
-		HomeFileCount: unit.HomeFileCount,
-		HasLayers:     l.state.HasLayers(unit.ID),
-		IsDraining:    unit.Draining,
-		Conversion:    l.describeConversion(unit),
-		IsExternal:    unit.ThirdParty,
+		Name:             unit.Name,
+		ID:               unit.ID,
+		TargetName:       unit.TargetName,
+		State:            l.getUnitState(unit),
+		Reason:           unit.Reason,
+		Space:            describeSpace(l.state.GetUnitSpace(unit.ID)),
+		HomeFileCount:    unit.HomeFileCount,
+		HasLayers:        l.state.HasLayers(unit.ID),
+		IsDraining:       unit.Draining,
+		Conversion:       l.describeConversion(unit),
+		IsMissingReplica: unit.IsMissingReplica,
+		IsExternal:       unit.ThirdParty,
 		Replicas: convertSlice(unit.Replicas, func(replica metadata.Replica) admin.UnitReplica {
 			return l.describeReplica(unit, replica)
 		}),
@@ -70,6 +71,9 @@ func (l leader) describeReplica(unit metadata.Unit, replica metadata.Replica) ad
 	if status := l.Units.GetReplicaStatus(unit.ID, replica.Name); status != nil {
 		result.IsDiskHung, result.Engine = status.IsDiskHung, status.Engine
 	}
+	latency := l.Units.GetDiskLatency(unit, replica)
+	result.IsDiskSlow, result.DiskFlushSeconds, result.MirrorLinkSeconds = latency.IsSlow, latency.Disk.Seconds(), latency.Link.Seconds()
+	result.IsOnProbation = l.Units.IsOnProbation(unit.ID, replica.Name)
 	result.IsInSync = unit.IsInSync(replica) && !result.HasOldDisk
 	if primary := l.Units.GetReplicaStatus(unit.ID, unit.GetPrimary().Name); primary != nil && !result.IsInSync {
 		result.ResyncRemainingBytes = primary.SizeBytes - min(primary.SizeBytes, uint64(primary.Mirror.ResyncOffset))

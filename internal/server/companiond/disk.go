@@ -6,6 +6,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 func (s *service) CompanionV1OpenConsistent(ctx context.Context, arguments *companion.OpenArguments) (*companion.RoleResult, error) {
@@ -42,8 +43,21 @@ func (s *service) CompanionV1GetDisk(_ context.Context, arguments *companion.Dis
 	result.Status = s.serve(arguments.Client, func(c caller) (err error) {
 		var file metadata.File
 		c.View(func(state *metadata.State) { file, err = state.GetFile(id) })
-		result.HasHashedSerial = file.HasHashedSerial
+		result.HasHashedSerial, result.SectorSize = file.HasHashedSerial, file.SectorSize
+		for _, setting := range file.GetLimits().ListSettings() {
+			result.Limits = append(result.Limits, companion.LimitSetting(setting))
+		}
 		return err
 	}, id)
 	return result, nil
+}
+
+func (s *service) CompanionV1ReportIo(_ context.Context, arguments *companion.ReportArguments) (*companion.StatusResult, error) {
+	return s.serveStatus(arguments.Client, func(c caller) error {
+		if c.GetClusterVersion() < base.ClusterVersion7 {
+			return companion.ERR_UNSUPPORTED
+		}
+		_, err := metastore.Propose(c.Leader, metadata.RecordIO{Host: s.host, Report: arguments.Decode()})
+		return err
+	})
 }

@@ -2,10 +2,11 @@ package companiond
 
 import (
 	"context"
+	"errors"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 func (s *service) CompanionV1RecordReceipts(_ context.Context, arguments *companion.ReceiptsArguments) (*companion.StatusResult, error) {
@@ -15,28 +16,28 @@ func (s *service) CompanionV1RecordReceipts(_ context.Context, arguments *compan
 		}
 		receipts := map[base.UnitID]base.FlushReceipt{}
 		for _, witness := range arguments.Witnesses {
-			receipts[base.UnitID(witness.Unit)] = base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature}
+			receipts[base.UnitID(witness.Unit)] = decodeWitness(witness)
 		}
 		return c.Units.RecordReceipts(s.host, receipts, base.Key(arguments.EndedKey))
 	})
 }
 
-func (s *service) CompanionV1PresentSavedWrites(_ context.Context, arguments *companion.SavedWritesArguments) (*companion.StatusResult, error) {
-	return s.serveStatus(arguments.Client, func(c caller) error {
+func (s *service) CompanionV1GetStampSlot(_ context.Context, arguments *companion.StampSlotArguments) (*companion.StampSlotResult, error) {
+	result, witness := new(companion.StampSlotResult), arguments.Witness
+	result.Status = s.serve(arguments.Client, func(c caller) error {
 		if err := c.checkKey(arguments.Key); err != nil {
 			return err
 		}
-		var presented []base.SavedWrites
-		for _, file := range arguments.Files {
-			writes := base.SavedWrites{Key: base.Key(file.Key), File: base.FileID(file.File), IsEarlier: file.IsEarlier}
-			for _, sector := range file.Sectors {
-				if sector.Offset%base.SectorSize != 0 || sector.Offset >= metadata.MaxUnitSize {
-					return companion.ERR_INVALID
-				}
-				writes.Sectors = append(writes.Sectors, base.SavedSector{Unit: base.UnitID(sector.Unit), Offset: base.DeviceOffset(sector.Offset), Checksum: sector.Checksum})
-			}
-			presented = append(presented, writes)
+		offset, logged, err := c.Units.AssignStampSlot(c.client, base.UnitID(witness.Unit), decodeWitness(witness))
+		if errors.Is(err, units.ErrNoStampSlots) {
+			return companion.ERR_UNSUPPORTED
 		}
-		return c.Units.VerifySavedWrites(c.client, presented)
+		result.Offset, result.FlushCounter, result.FlushSignature = uint64(offset), uint64(logged.Counter), logged.Signature
+		return err
 	})
+	return result, nil
+}
+
+func decodeWitness(witness companion.FlushWitness) base.FlushReceipt {
+	return base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature}
 }

@@ -101,7 +101,7 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 	isRecorded := false // A refused heartbeat runs handle twice.
 	handle := func(c caller) error {
 		for _, witness := range arguments.Witnesses {
-			c.Units.RecordWitness(base.UnitID(witness.Unit), base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature})
+			c.Units.RecordWitness(s.host, base.UnitID(witness.Unit), decodeWitness(witness))
 		}
 		if !isRecorded {
 			c.Units.RecordHeartbeat(c.client.ID)
@@ -113,25 +113,32 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 		return c.checkKey(arguments.Key)
 	}
 	if c := s.leadership.GetCoordinator(); c != nil {
-		err := s.runAsClient(c, arguments.Client, handle)
-		if err == nil && arguments.Key != 0 && c.Units.AwaitsSavedWrites(base.Key(arguments.Key)) {
-			return &companion.StatusResult{Status: companion.ERR_WRITES_AWAITED}, nil
-		} else if err == nil {
+		if err := s.runAsClient(c, arguments.Client, handle); err == nil {
 			return &companion.StatusResult{Status: companion.OK}, nil
 		}
 	}
 	return s.serveStatus(arguments.Client, handle) // A refusal is confirmed like any other reply.
 }
 
-func (s *service) CompanionV1IssueKey(_ context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
+func (s *service) CompanionV1IssueKey(ctx context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
 	var key base.Key
 	status := s.serve(arguments.Client, func(c caller) (err error) {
 		if c.client.RetentionID == 0 && !s.hasSetRetention.Load() && !s.isCurrent.Load() { // Only releases before base.MinRelease omit that call.
 			c.ReportOldClient(s.host)
 			return companion.ERR_UNSUPPORTED
 		}
+		if err = c.Units.EndWitnessWait(c.client); err != nil {
+			return err
+		}
 		key, err = metastore.Propose(c.Leader, metadata.RenewKey{Client: c.client.ID})
-		return err
+		if err != nil {
+			return err
+		}
+		if s.host == pki.AdminIdentity.Name { // A restore awaits no command, but takes a key that no archive has for an unknown host's.
+			c.Units.RequestWholeArchive().WaitBriefly(ctx)
+			return nil
+		}
+		return c.Units.RequestWholeArchive().WaitForSecondCopy(ctx) // A restore then knows whose receipts to await.
 	})
 	return &companion.KeyResult{Status: status, Key: uint64(key)}, nil
 }

@@ -50,7 +50,7 @@ func dialHost(t *testing.T, cluster *testcluster.Cluster, name string) host {
 }
 
 func (h host) createFile(t *testing.T, name string, isShared bool) base.FileID {
-	require.NoError(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared))
+	require.NoError(t, h.Companion.CreateImage(t.Context(), h.ClientID, name, 1<<20, isShared, [8]byte{1}))
 	attributes, err := h.Lookup(t.Context(), metadata.RootID, name)
 	require.NoError(t, err)
 	return attributes.File
@@ -155,8 +155,8 @@ func TestProgram(t *testing.T) {
 	t.Run("bad requests get their status", func(t *testing.T) {
 		h := dialHost(t, cluster, "mistaken")
 		file := h.createFile(t, "shared", true)
-		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false), companion.ERR_EXISTS)
-		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false), companion.ERR_INVALID)
+		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "shared", 1, false, [8]byte{2}), companion.ERR_EXISTS)
+		require.ErrorIs(t, h.Companion.CreateImage(ctx, h.ClientID, "a/b", 1, false, [8]byte{3}), companion.ERR_INVALID)
 		_, _, err := h.attachImage(t, file, false)
 		require.ErrorIs(t, err, companion.ERR_NOT_IMAGE)
 		require.ErrorIs(t, h.Companion.RegrantRange(ctx, h.ClientID, h.key, file, base.FileRange{End: 1}), companion.ERR_RANGE_LOST)

@@ -158,15 +158,31 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 		if errors.Is(err, metadata.ErrUnitUnavailable) && c.mustReleaseSlot(ctx, a) {
 			return fmt.Errorf("%w: %w", ErrDelay, err)
 		}
+		if errors.Is(err, metadata.ErrUnitUnavailable) {
+			changed = c.watchUnavailableUnit(a.file, changed)
+		}
 		c.recordBlocker(w, err)
 		select {
 		case <-w.wake:
 		case <-changed:
+			c.Pacer.WaitForTurn()
 		case <-time.After(retryInterval):
+			c.Pacer.WaitForTurn()
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// watchUnavailableUnit returns a channel for the next change of a unit of the file that is not ready, or else changed.
+// After a failover thousands of requests wait for hundreds of takeovers, and repeating each at every one would starve Raft.
+func (c *Coordinator) watchUnavailableUnit(id base.FileID, changed <-chan struct{}) <-chan struct{} {
+	for _, unit := range c.listUnitsOfFiles(id) {
+		if unitChanged := c.ScopeToUnit(unit).WatchChange(); c.isUnitUnavailable(unit) {
+			return unitChanged
+		}
+	}
+	return changed
 }
 
 // mustReleaseSlot reports whether a is an NFS request that needs a unit which is out of service.

@@ -40,3 +40,6 @@ func (c *runningClock) runTicks(ctx context.Context) {
 		c.mutex.Unlock()
 	}
 }
+
+// RunClock advances the clock of the leases until ctx ends, for a caller that does not call Run.
+func (c *Coordinator) RunClock(ctx context.Context) { c.clock.runTicks(ctx) }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -54,8 +55,11 @@ func (c *Coordinator) ConfirmWithinMaxWait(start metastore.ReadMark, files ...ba
 	return nil
 }
 
-var errNoWitness = errors.New("the change is logged but not confirmed, because a server and the units are down; " +
-	"start one of them, or run `fencefs server remove` for a lost server")
+// ErrUnconfirmed means that a change has taken effect, but that a failure could still undo it.
+var ErrUnconfirmed = errors.New("the change is logged")
+
+var errNoWitness = fmt.Errorf("%w but not confirmed, because a server and the units are down; "+
+	"start one of them, or run `fencefs server remove` for a lost server", ErrUnconfirmed)
 
 // ConfirmChange precedes the reply to an operator's change that needs no unit except units, which are available.
 func (c *Coordinator) ConfirmChange(ctx context.Context, start metastore.ReadMark, units []base.UnitID) error {
@@ -64,8 +68,8 @@ func (c *Coordinator) ConfirmChange(ctx context.Context, start metastore.ReadMar
 	return c.Units.ConfirmUnits(ctx, start, units)
 }
 
-var errNoArchive = errors.New("the change is logged, but no unit has archived it, so a restore would undo it; " +
-	"it is archived once a unit is in service")
+var errNoArchive = fmt.Errorf("%w, but no unit has archived it, so a restore would undo it; "+
+	"it is archived once a unit is in service", ErrUnconfirmed)
 
 // ArchiveChange follows ConfirmChange. A change that can be the remedy for the lack of an archive does not depend on one.
 func (c *Coordinator) ArchiveChange(ctx context.Context, isRemedy bool) error {

@@ -21,9 +21,11 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/server/healing"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
 	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/yield"
 )
 
 // Methods return these errors and those of package metadata. Any other is an I/O error.
@@ -56,9 +58,6 @@ type Config struct {
 	Metrics  *Metrics
 	// CopyGroupNumber is the SCSI group of the writes of a relocation. Only fault injection sets it.
 	CopyGroupNumber byte
-	// AllowsSnapshots permits new snapshots and clones. It is off because a layered image cannot yet be relocated or drained,
-	// and only an exact restore supports it. Turn it on for tests; see journal/decisions/snapshot-metadata.md.
-	AllowsSnapshots bool
 }
 
 // Requester identifies the sender of a request and, on an NFS session, the request.
@@ -81,6 +80,10 @@ type Coordinator struct {
 	*metastore.Leader
 	// Units manages the storage units.
 	Units *units.Manager
+	// Healer replaces their replicas.
+	Healer *healing.Healer
+	// Pacer counts the NFS requests, and paces their starts and the repetitions of blocked accesses.
+	Pacer *yield.Pacer
 
 	config Config
 	clock  runningClock
@@ -105,9 +108,10 @@ type Coordinator struct {
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
 	config.Units.SwapSeconds = config.Metrics.swapSeconds
 	c := &Coordinator{
-		Leader: leader, Units: units.NewManager(config.Units, leader),
+		Leader: leader, Units: units.NewManager(config.Units, leader), Pacer: yield.NewPacer(),
 		config: config, clock: runningClock{tickTime: time.Now()}, relocationSlots: semaphore.NewWeighted(maxRelocationCount),
 	}
+	c.Healer = healing.NewHealer(config.Units, leader, c.Units)
 	if events := c.Clone().ListEvents(0); len(events) > 0 {
 		c.lastInheritedEvent = events[len(events)-1].Sequence
 	}
@@ -126,7 +130,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.cleanUpLayers, c.finishTransfers, c.recordLayerUsage, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.Healer.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.runRebalance, c.cleanUpLayers, c.finishTransfers, c.recordLayerUsage, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // HandoffStage is a step of a destination whose guest migrates without a flush.
@@ -49,16 +50,22 @@ func (c *Coordinator) CheckHandoff(ctx context.Context, file base.FileID, id bas
 	isReady, err := c.askOlderMembers(ctx, file, id, stage)
 	if err == nil && isReady && stage == HandoffStart {
 		a := c.newAccess(Requester{}, accessModify, "handoff", file, base.WholeFile())
-		a.attempt = func() error {
-			_, err := proposeFor(c, a, metadata.StartDestination{File: file, Attachment: id})
-			return err
-		}
+		a.attempt = func() error { return c.attemptStart(a, metadata.StartDestination{File: file, Attachment: id}) }
 		err = c.runAccess(ctx, a)
 	}
 	if err != nil || isReady {
 		return err
 	}
 	return c.refuseDestination(file, id)
+}
+
+// attemptStart needs no Raft round to find the source's layout, and shares that of its return, as attemptGrant does.
+func (c *Coordinator) attemptStart(a *access, command metadata.StartDestination) (err error) {
+	c.View(func(state *metadata.State) { err = state.CheckStartDestination(command) })
+	if err == nil || c.isResolvedByQueuedReturns(a.file, err) {
+		_, err = proposeFor(c, a, command)
+	}
+	return err
 }
 
 // GetFingerprint returns the fingerprint of the state in which the source of an attachment has stopped the guest.
@@ -164,8 +171,8 @@ func (c *Coordinator) queryMemberClient(
 	return answer
 }
 
-// ReportResize tells the clients that have file open to read its size, in the background. They also poll, so a failure only delays that.
-func (c *Coordinator) ReportResize(file base.FileID) {
+// ReportChange tells the clients that have file open to read its size and limits, in the background. They also poll, so a failure only delays that.
+func (c *Coordinator) ReportChange(file base.FileID) {
 	var opens []metadata.Open
 	c.View(func(state *metadata.State) {
 		opens = slices.DeleteFunc(state.ListOpens(file), func(open metadata.Open) bool {
@@ -177,7 +184,9 @@ func (c *Coordinator) ReportResize(file base.FileID) {
 		go func() {
 			ctx, cancel := context.WithTimeout(c.Context(), c.config.MaxWait)
 			defer cancel()
-			_ = c.config.Recaller.ReportResize(ctx, open.Client, file, open.Owner)
+			// After an election, a client has no back channel until it has found this leader.
+			for c.config.Recaller.ReportChange(ctx, open.Client, file, open.Owner) != nil && wait.Sleep(ctx, retryInterval) {
+			}
 		}()
 	}
 }

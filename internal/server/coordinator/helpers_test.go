@@ -131,7 +131,7 @@ func newFixtureWithState(t *testing.T, options testcluster.Options, configure fu
 		LeaseTime: time.Hour, RecallTimeout: time.Hour, IdleFenceTimeout: time.Hour, MaxWait: testcluster.Timeout,
 		Recaller: f, Logger: logger, Metrics: NewMetrics(nil),
 		Units: units.Config{
-			Dial: new(net.Dialer).DialContext, Secret: []byte("secret"), SuspendTimeout: time.Hour, Logger: logger,
+			Dial: new(net.Dialer).DialContext, Secret: []byte("secret"), SuspendTimeout: time.Hour, DownTimeout: time.Hour, Logger: logger,
 			NewTLSConfig: func(name string) *tls.Config { return credentials.NewClientConfig(pki.RoleUnit, name) },
 		},
 	}
@@ -331,7 +331,7 @@ func (h *host) waitForRecall() (recall Recall) {
 
 func (h *host) answerRecall() {
 	h.t.Helper()
-	_, err := h.ReturnLayout(h.t.Context(), metadata.RequestID{}, metadata.ReturnLayout(h.waitForRecall()))
+	_, err := h.ReturnLayout(h.t.Context(), metadata.RequestID{}, h.waitForRecall().NewReturn())
 	h.check(err)
 }
 

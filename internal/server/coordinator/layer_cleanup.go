@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/jobs"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -19,8 +21,8 @@ import (
 const (
 	// maxLayerStepSize bounds the bytes of an image that one step covers, and so how long it delays a snapshot.
 	maxLayerStepSize = 256 << 20
-	// sweepStepSize is the part of a unit that one step searches for the last pages of a layer.
-	sweepStepSize = 4 << 30
+	// sweepStepSize is the part of a unit that one step searches for the last pages of a layer, in regions.
+	sweepStepSize = 2048
 )
 
 // cleanupJob has several workers, because most steps wait for the flush of one unit.
@@ -43,10 +45,10 @@ func (c *Coordinator) cleanUpLayers(ctx context.Context) {
 type layerCleanup struct {
 	*Coordinator
 	file base.FileID
-	// removedLayer has been merged in the extents below removalOffset, and then on its units below sweepOffset.
+	// removedLayer has been merged in the extents below removalOffset, and then by sweeps.
 	removedLayer  metadata.LayerID
 	removalOffset base.FileOffset
-	sweepOffset   base.DeviceOffset
+	sweeps        map[base.UnitID]*sweep
 	// The extents below copyOffset have been copied home under number.
 	number     metadata.CleanupNumber
 	copyOffset base.FileOffset
@@ -103,26 +105,27 @@ func (j *layerCleanup) removeNextRanges(ctx context.Context, layer metadata.Laye
 		if err != nil {
 			return err
 		}
-		j.removedLayer, j.removalOffset, j.sweepOffset = layer.ID, 0, 0
+		j.removedLayer, j.removalOffset, j.sweeps = layer.ID, 0, map[base.UnitID]*sweep{}
 	}
 	var extents []base.Extent
 	var rows metadata.LayerRows
 	j.View(func(state *metadata.State) {
 		extents, rows = limitExtents(state.ListLayerExtents(layer.ID, j.removalOffset)), state.ListLayerRows(base.LayerDeleted, layer.ID)
 	})
+	for id := range rows {
+		j.sweeps[id] = cmp.Or(j.sweeps[id], &sweep{layer: layer.ID, unit: id})
+	}
 	hasPages := make(chan bool, len(rows))
 	err := j.runDurably(layer.ListUnits(), func(ctx context.Context, id base.UnitID, session *initiator.Session) error {
 		if len(rows[id]) == 0 { // The unit has been removed.
 			return nil
 		}
-		ranges := listUnitRanges(extents, id)
-		if len(extents) == 0 { // It may still have pages where an extent has been freed.
-			unit, _ := Query(j.Coordinator, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
-			if swept := base.NewRange(j.sweepOffset, sweepStepSize).Intersect(base.DeviceRange{End: base.DeviceOffset(unit.Size)}); !swept.IsEmpty() {
-				ranges = []base.DeviceRange{swept}
+		isErased, err := removeLayerRanges(ctx, session, rows[id][0], false, func() ([]base.DeviceRange, error) {
+			if len(extents) == 0 {
+				return j.sweeps[id].takeRanges(j.Coordinator)
 			}
-		}
-		isErased, err := removeLayerRanges(ctx, session, rows[id][0], ranges)
+			return listUnitRanges(extents, id), nil
+		})
 		if !isErased {
 			hasPages <- true
 		}
@@ -130,26 +133,46 @@ func (j *layerCleanup) removeNextRanges(ctx context.Context, layer metadata.Laye
 	})
 	switch {
 	case err != nil:
+		clear(j.sweeps)
 		return err
 	case len(hasPages) == 0:
 		_, err = metastore.Propose(j.Leader, metadata.ForgetLayer{Layer: layer.ID})
 		return err
 	case len(extents) > 0:
 		j.removalOffset = extents[len(extents)-1].Range.End
-	case j.sweepOffset > base.MaxLayeredUnitSize:
-		j.removedLayer = 0
-		return fmt.Errorf("layer %d still has pages after its removal from the whole unit", layer.ID)
-	default:
-		j.sweepOffset += sweepStepSize
 	}
 	return nil
 }
 
-// removeLayerRanges deletes row and merges it in ranges. If it had no pages before, it erases the row instead.
-func removeLayerRanges(ctx context.Context, session *initiator.Session, row base.LayerRow, ranges []base.DeviceRange) (isErased bool, err error) {
+// sweep is the search for the pages that a layer has outside its extents on one unit. It starts again after a failure.
+type sweep struct {
+	layer metadata.LayerID
+	unit  base.UnitID
+	// batches is nil until the first step, which most layers do not need.
+	batches [][]base.DeviceRange
+}
+
+func (s *sweep) takeRanges(c *Coordinator) (ranges []base.DeviceRange, err error) {
+	if s.batches == nil {
+		c.View(func(state *metadata.State) { ranges = state.ListSweepRanges(s.layer, s.unit) })
+		s.batches = scsi.BatchLayerRanges(ranges)
+	}
+	count := min(len(s.batches), sweepStepSize/scsi.MaxLayerRegionCount)
+	if ranges, s.batches = slices.Concat(s.batches[:count]...), s.batches[count:]; count == 0 {
+		err = fmt.Errorf("layer %d still has pages after its removal from the whole unit", s.layer)
+	}
+	return ranges, err
+}
+
+// removeLayerRanges deletes row and merges it in the result of takeRanges. If it had no pages before, it erases the row instead.
+// With keepsStoredParent, it ignores row.Parent.
+func removeLayerRanges(ctx context.Context, session *initiator.Session, row base.LayerRow, keepsStoredParent bool, takeRanges func() ([]base.DeviceRange, error)) (isErased bool, err error) {
 	_, stored, err := session.GetLayersFrom(ctx, row.Handle)
 	if err != nil || len(stored) == 0 || stored[0].Handle != row.Handle { // An abandoned layer may never have reached the unit.
 		return true, err
+	}
+	if keepsStoredParent {
+		row.Parent = stored[0].Parent
 	}
 	if stored[0].State != base.LayerDeleted {
 		err = session.SetLayers(ctx, []base.LayerRow{row})
@@ -158,6 +181,10 @@ func removeLayerRanges(ctx context.Context, session *initiator.Session, row base
 		return false, err
 	}
 	if stored[0].PageCount > 0 {
+		ranges, err := takeRanges()
+		if err != nil {
+			return false, err
+		}
 		return false, session.RemoveLayer(ctx, row.Handle, ranges)
 	}
 	row.State = base.LayerAbsent
@@ -167,19 +194,23 @@ func removeLayerRanges(ctx context.Context, session *initiator.Session, row base
 // copyNextExtents copies the first of copies home, as far as they have one handle on each unit.
 func (j *layerCleanup) copyNextExtents(ctx context.Context, copies []metadata.HomeCopy) error {
 	var extents []base.Extent
-	handles := map[base.UnitID]base.LayerHandle{}
+	copiesByUnit := map[base.UnitID]metadata.HomeCopy{}
 	for _, next := range copies {
-		if handle, found := handles[next.Unit]; found && handle != next.Handle {
+		if previous, found := copiesByUnit[next.Unit]; found && previous.Handle != next.Handle {
 			break
 		}
-		extents, handles[next.Unit] = append(extents, next.Extent), next.Handle
+		extents, copiesByUnit[next.Unit] = append(extents, next.Extent), next
 	}
 	extents = limitExtents(extents)
 	err := j.runDurably(listExtentUnits(extents), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
-		if handles[unit] == base.PlainHandle {
+		switch source := copiesByUnit[unit]; {
+		case source.Handle == base.PlainHandle:
 			return nil
+		case source.IsHead:
+			return session.CopyHome(ctx, source.Handle, listUnitRanges(extents, unit))
+		default:
+			return session.CopyChanges(ctx, source.Handle, listUnitRanges(extents, unit))
 		}
-		return session.CopyHome(ctx, handles[unit], listUnitRanges(extents, unit))
 	})
 	if errors.Is(err, metadata.ErrNoSpace) {
 		j.spaceError, err = err, nil

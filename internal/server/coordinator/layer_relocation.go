@@ -177,7 +177,10 @@ func (c *Coordinator) finishTransfer(ctx context.Context, id base.FileID) error 
 	if err := c.confirmLayers(ctx, start, id); err != nil {
 		return err
 	}
-	joining := slices.DeleteFunc(slices.Clone(transfer.Joining), func(unit base.UnitID) bool { return len(rows[unit]) == 0 })
+	// A leaving unit does not join: an earlier attempt may have deleted some of its rows, which is irreversible.
+	joining := slices.DeleteFunc(slices.Clone(transfer.Joining), func(unit base.UnitID) bool {
+		return len(rows[unit]) == 0 || slices.Contains(transfer.Leaving, unit)
+	})
 	err := c.runDurably(joining, func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
 		if err := c.checkReplicasSupportLayers(unit); err != nil {
 			return err
@@ -197,22 +200,15 @@ func (c *Coordinator) finishTransfer(ctx context.Context, id base.FileID) error 
 	return err
 }
 
-// eraseRow durably removes a row without children, and its pages in the whole unit.
-func (c *Coordinator) eraseRow(id base.UnitID, row base.LayerRow) error {
-	unit, err := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
+// eraseRow durably removes a row without children, and all its pages. The unit may lack the row of row.Parent.
+func (c *Coordinator) eraseRow(id base.UnitID, row base.LayerRow) (err error) {
+	search := &sweep{layer: metadata.LayerID(row.Generation), unit: id}
 	row.State = base.LayerDeleted
-	for offset, isErased := base.DeviceOffset(0), false; err == nil && !isErased; offset += sweepStepSize {
-		var ranges []base.DeviceRange
-		if swept := base.NewRange(offset, sweepStepSize).Intersect(base.DeviceRange{End: base.DeviceOffset(unit.Size)}); !swept.IsEmpty() {
-			ranges = append(ranges, swept)
-		}
+	for isErased := false; err == nil && !isErased; {
 		err = c.runDurably([]base.UnitID{id}, func(ctx context.Context, _ base.UnitID, session *initiator.Session) (err error) {
-			isErased, err = removeLayerRanges(ctx, session, row, ranges)
+			isErased, err = removeLayerRanges(ctx, session, row, true, func() ([]base.DeviceRange, error) { return search.takeRanges(c) })
 			return err
 		})
-		if err == nil && !isErased && ranges == nil {
-			err = fmt.Errorf("layer %d still has pages after its removal from the whole unit %s", row.Generation, unit.Name)
-		}
 	}
 	return err
 }

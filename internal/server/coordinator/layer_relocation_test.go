@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 )
@@ -269,6 +271,46 @@ func TestAbandonedLayeredMoveLeavesNoDependencyOnItsDestination(t *testing.T) {
 				require.Equal(t, f.listUnitsOfFiles(id), sources)
 			}
 			f.waitUntilEmpty(destination)
+			f.requireAllContents()
+			f.deleteAllFiles()
+		})
+	}
+}
+
+// TestAbandonedTransferErasesAnySubsetOfItsRows has a destination that is both joining and leaving.
+func TestAbandonedTransferErasesAnySubsetOfItsRows(t *testing.T) {
+	for name, selectStoredRows := range map[string]func(rows []base.LayerRow) []base.LayerRow{
+		"interrupted erasure": func(rows []base.LayerRow) []base.LayerRow {
+			rows[len(rows)-1].State = base.LayerDeleted
+			return rows
+		},
+		"head without its ancestors": func(rows []base.LayerRow) []base.LayerRow {
+			rows[len(rows)-1].Parent = base.PlainHandle
+			return rows[len(rows)-1:]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLayerFixture(t, 2)
+			image := f.addImage(metadata.Placement{})
+			f.addHistory(image)
+			destination := f.findOtherUnit(image)
+			units := []base.UnitID{destination}
+			func() {
+				unlock, err := f.lockLayers(t.Context(), image) // It excludes transferJob.
+				f.check(err)
+				defer unlock()
+				apply(f.fixture, metadata.BeginRelocation{File: image, Destination: destination, MaxBytes: relocationBatchSize, CopiesLayers: true})
+				apply(f.fixture, metadata.EndRelocation{File: image})
+				transfer, _ := f.Clone().GetLayerTransfer(image)
+				require.Equal(t, transfer, metadata.LayerTransfer{Joining: units, Leaving: units})
+				rows := selectStoredRows(f.Clone().ListTransferRows(image, destination))
+				f.check(f.runDurably(units, func(ctx context.Context, _ base.UnitID, session *initiator.Session) error {
+					return session.SetLayers(ctx, rows)
+				}))
+				f.check(f.finishTransfer(t.Context(), image))
+			}()
+			f.waitUntilEmpty(destination)
+			f.addSnapshot(image)
 			f.requireAllContents()
 			f.deleteAllFiles()
 		})

@@ -17,6 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // The operations on layers share three rules:
@@ -28,13 +29,27 @@ import (
 // layerCommandTimeout bounds how long a unit whose disk hangs keeps an image locked or paused.
 const layerCommandTimeout = 20 * time.Second
 
-// ErrSnapshotsDisabled refuses a new snapshot or clone without Config.AllowsSnapshots.
-var ErrSnapshotsDisabled = errors.New("snapshots are not enabled in this release; for tests, start the servers with FENCEFS_SNAPSHOTS=1")
+// retryDuringFailover repeats attempt, for up to Config.MaxWait, while it fails for a unit of files that is in service:
+// that is getting a new primary or a new leader. A unit that is down is soon out of service, and then nothing waits for it.
+func (c *Coordinator) retryDuringFailover(ctx context.Context, files []base.FileID, attempt func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, c.config.MaxWait)
+	defer cancel()
+	for {
+		err := attempt()
+		if !errors.Is(err, metadata.ErrUnitUnavailable) || !c.areUnitsInService(files) || !wait.Sleep(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+func (c *Coordinator) areUnitsInService(files []base.FileID) bool {
+	return !slices.ContainsFunc(c.listUnitsOfFiles(files...), func(id base.UnitID) bool {
+		unit, _ := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
+		return unit.Status != metadata.UnitInService
+	})
+}
 
 func (c *Coordinator) checkSnapshotsEnabled() (err error) {
-	if !c.config.AllowsSnapshots {
-		return ErrSnapshotsDisabled
-	}
 	c.View(func(state *metadata.State) {
 		if err = state.CheckEnabled(metadata.PrepareSnapshots{}); err == nil && !state.IsArchiveActive() {
 			err = fmt.Errorf("%w: snapshots need the metadata archive, which has no member yet", metadata.ErrUnitUnavailable)
@@ -138,7 +153,7 @@ func (c *Coordinator) addLayersToUnits(ctx context.Context, start metastore.Read
 	})
 }
 
-// checkReplicasSupportLayers fails if a replica of an earlier release has joined the unit, since its store has no room for layers.
+// checkReplicasSupportLayers fails if a replica of an earlier release has joined the unit, since its store has no space for layers.
 func (c *Coordinator) checkReplicasSupportLayers(id base.UnitID) error {
 	unit, err := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
 	for _, replica := range unit.Replicas {

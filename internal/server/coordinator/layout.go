@@ -39,16 +39,8 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 		}
 		return err
 	}
-	if err = c.runAccess(ctx, a); err == nil && kind == accessWriteLayout {
-		c.waitForStamps(ctx, command.File)
-	}
+	err = c.runAccess(ctx, a)
 	return grant, err
-}
-
-// waitForStamps follows the end of a write layout, and precedes the next write to its file. Until the
-// stamp, a restarted third-party target needs the saved writes of that layout, so nothing may overwrite them.
-func (c *Coordinator) waitForStamps(ctx context.Context, file base.FileID) {
-	c.Units.WaitForStamps(ctx, file, c.listUnitsOfFiles(file))
 }
 
 func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metadata.Grant, error) {
@@ -98,12 +90,7 @@ func (c *Coordinator) CommitLayout(ctx context.Context, request metadata.Request
 func (c *Coordinator) ReturnLayout(ctx context.Context, request metadata.RequestID, command metadata.ReturnLayout) (result metadata.ReturnResult, err error) {
 	defer c.finishRecalls(command.File)
 	if client, _ := c.GetClient(command.Client); !client.Stock || command.Mode == base.IOModeRead {
-		result, err = metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
-		if err == nil {
-			c.finishRecalls(command.File)
-			c.waitForStamps(ctx, command.File)
-		}
-		return result, err
+		return metastore.ProposeAndNotify(c.Leader, metadata.Header{Request: request}, command, func() { c.announceReturn(command) })
 	}
 	// A stock client may still have writes in flight, so the range stays held until
 	// the units refuse them (safety rule 14). The return is logged first: any later

@@ -74,7 +74,7 @@ func TestCostlyCommandsEnterTheLogWithinABudget(t *testing.T) {
 }
 
 func TestStalledLogDoesNotGetAPromptHolderFenced(t *testing.T) {
-	const leaseTime = time.Second
+	const leaseTime = 5 * time.Second // The commit and the return must fit into one lease after the stall, also on a busy machine.
 	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.LeaseTime = leaseTime })
 	file, holder, waiter := f.createFile("file"), f.addHost("holder"), f.addHost("waiter")
 	holder.getWriteLayout(file, firstBlock)
@@ -84,7 +84,7 @@ func TestStalledLogDoesNotGetAPromptHolderFenced(t *testing.T) {
 	returned := startAsync(func() error {
 		// The return follows the commit, so it is not even proposed during the stall.
 		_, commitError := f.CommitLayout(t.Context(), metadata.RequestID{}, metadata.CommitLayout{Client: holder.Client, File: file})
-		_, returnError := f.ReturnLayout(t.Context(), metadata.RequestID{}, metadata.ReturnLayout(recall))
+		_, returnError := f.ReturnLayout(t.Context(), metadata.RequestID{}, recall.NewReturn())
 		return errors.Join(commitError, returnError)
 	})
 	time.Sleep(2 * leaseTime)

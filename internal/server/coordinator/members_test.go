@@ -111,6 +111,6 @@ func (f *fixture) QueryActivity(context.Context, base.ClientID, base.FileID, str
 	return base.Activity{}, errCannotAnswer
 }
 
-func (f *fixture) ReportResize(context.Context, base.ClientID, base.FileID, string) error {
+func (f *fixture) ReportChange(context.Context, base.ClientID, base.FileID, string) error {
 	return errCannotAnswer
 }

@@ -79,7 +79,6 @@ func (p *sessionPing) waitForAnswer() error {
 // runWrite is units.Manager.RunFileWrite on behalf of a.
 func (c *Coordinator) runWrite(a *access, operation units.Operation) error {
 	a.restorableClaims.Ranges = nil
-	c.waitForStamps(c.Context(), a.file)
 	if a.Origin == nil {
 		return c.Units.RunFileWrite(operation)
 	}

@@ -22,6 +22,11 @@ type Recall struct {
 	Mode    base.IOMode
 }
 
+// NewReturn returns the command that answers r.
+func (r Recall) NewReturn() metadata.ReturnLayout {
+	return metadata.ReturnLayout{Client: r.Client, File: r.File, StateID: r.StateID, Range: r.Range, Mode: r.Mode}
+}
+
 // ErrNoMatchingLayout is a client's answer that it holds nothing of a Recall.
 var ErrNoMatchingLayout = errors.New("the client holds no matching layout")
 
@@ -42,8 +47,8 @@ type Recaller interface {
 	QueryActivity(ctx context.Context, client base.ClientID, file base.FileID, owner string) (base.Activity, error)
 	// QueryFingerprint asks client, once, whether the guest of that attachment has stopped, and in which state.
 	QueryFingerprint(ctx context.Context, client base.ClientID, file base.FileID, owner string) (HandoffAnswer, uint64, error)
-	// ReportResize tells client, once, that the size of file, which owner has open, has changed.
-	ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error
+	// ReportChange tells client, once, that the size or a limit of file, which owner has open, has changed.
+	ReportChange(ctx context.Context, client base.ClientID, file base.FileID, owner string) error
 }
 
 const (
@@ -158,7 +163,7 @@ func (c *Coordinator) deliverRecall(ctx context.Context, r *recall) {
 		err := c.config.Recaller.RecallLayout(ctx, r.Recall)
 		// Only a stock client is believed, because the units enforce its return.
 		if errors.Is(err, ErrNoMatchingLayout) && r.isStock {
-			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, metadata.ReturnLayout(r.Recall))
+			_, err = c.ReturnLayout(ctx, metadata.RequestID{}, r.NewReturn())
 		}
 		if errors.Is(err, ErrNotDelivered) && r.isStock && ctx.Err() == nil {
 			c.stockWaiters.cancelWaiters(r.Client)

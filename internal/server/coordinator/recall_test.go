@@ -48,7 +48,7 @@ func TestGrantSharesTheRoundOfTheReturnAndFailsWithIt(t *testing.T) {
 		f.log.rounds.Unlock()
 		return <-returned
 	}
-	valid := metadata.ReturnLayout(holder.waitForRecall())
+	valid := holder.waitForRecall().NewReturn()
 	invalid := valid
 	invalid.StateID.Number++
 	f.check(returnInOneRound(invalid)) // It releases nothing.

@@ -81,10 +81,15 @@ func TestDrainBacksOffFromACorruptBlock(t *testing.T) {
 	before, _ := f.getOtherUnit(image)
 	startTime := time.Now()
 	apply(f, metadata.DrainUnit{Unit: file.HomeUnit, Draining: true})
-	time.Sleep(measurementTime)
-	after, _ := f.getOtherUnit(image)
-	if recordCount := after.ZeroingCount - before.ZeroingCount; recordCount == 0 || recordCount > maxAttemptCount {
-		t.Fatalf("the drain used %d reuse log records in %v, expected 1 to %d", recordCount, time.Since(startTime), maxAttemptCount)
+	countRecords := func() int {
+		after, _ := f.getOtherUnit(image)
+		return int(after.ZeroingCount - before.ZeroingCount)
+	}
+	testcluster.WaitUntil(t, "the drain has made an attempt", func() bool { return countRecords() > 0 })
+	time.Sleep(measurementTime - time.Since(startTime))
+	recordCount, elapsed := countRecords(), time.Since(startTime)
+	if limit := maxAttemptCount + int((elapsed-measurementTime)/drainJob.MinBackoff); recordCount > limit {
+		t.Fatalf("the drain used %d reuse log records in %v, expected at most %d", recordCount, elapsed, limit)
 	}
 }
 

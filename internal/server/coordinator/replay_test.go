@@ -43,7 +43,10 @@ func TestDisplacementWaitsForTheReplayOfALiveHolder(t *testing.T) {
 				recaller := &replayingRecaller{answeringRecaller: answeringRecaller{usage: UsageLive}}
 				recaller.pendingCount.Store(pendingCount)
 				f := newFixture(t, testcluster.Options{}, func(config *Config) {
-					recaller.Recaller, config.Recaller, config.LeaseTime = config.Recaller, recaller, 2*time.Second
+					recaller.Recaller, config.Recaller = config.Recaller, recaller
+					if pendingCount == endlessCount { // Only this wait ends by its timeout.
+						config.LeaseTime = 2 * time.Second
+					}
 				})
 				recaller.coordinator.Store(f.Coordinator)
 				image, holder, other := f.createImage(), f.addHost("holder"), f.addHost("other")

@@ -25,25 +25,26 @@ func (c *Coordinator) RollBack(ctx context.Context, id base.FileID, force bool) 
 		return err
 	}
 	defer unlock()
-	start := c.BeginRead()
-	if err := c.finishRollback(ctx, snapshot.ImageID); err != nil { // An interrupted one would block this one.
+	start, files := c.BeginRead(), []base.FileID{snapshot.ImageID}
+	finish := func() error { return c.finishRollback(ctx, snapshot.ImageID) }
+	if err := c.retryDuringFailover(ctx, files, finish); err != nil { // An interrupted one would block this one.
 		return err
 	}
-	command := metadata.BeginRollback{Snapshot: id, Force: force}
-	if c.View(func(state *metadata.State) { err = state.CheckRollback(command) }); err != nil { // A refusal recalls nothing.
-		return err
-	}
-	err = c.runWithoutLayouts(ctx, "rollback", []base.FileID{snapshot.ImageID}, func() error {
-		_, err := metastore.Propose(c.Leader, command)
-		return err
-	})
+	err = c.retryDuringFailover(ctx, files, func() error { return c.beginRollback(ctx, files, metadata.BeginRollback{Snapshot: id, Force: force}) })
 	if err != nil {
 		return err
 	}
-	if err := c.finishRollback(ctx, snapshot.ImageID); err != nil {
+	if err := c.retryDuringFailover(ctx, files, finish); err != nil {
 		return fmt.Errorf("the rollback has begun and will be finished in the background, and the image waits until then: %w", err)
 	}
 	return c.confirmLayers(ctx, start, snapshot.ImageID)
+}
+
+func (c *Coordinator) beginRollback(ctx context.Context, files []base.FileID, command metadata.BeginRollback) (err error) {
+	if c.View(func(state *metadata.State) { err = state.CheckRollback(command) }); err != nil { // A refusal recalls nothing.
+		return err
+	}
+	return c.runWithoutLayouts(ctx, "rollback", files, func() error { return ProposeEffect(ctx, c, command) })
 }
 
 // finishRollback does nothing unless the image is being rolled back. The caller has its layer lock.

@@ -38,7 +38,7 @@ func (c *Coordinator) CreateSnapshots(ctx context.Context, specs []metadata.Snap
 	start, isRepeated := c.BeginRead(), false
 	c.View(func(state *metadata.State) { isRepeated = len(specs) > 0 && state.HasSnapshots(specs, verifier) })
 	for attemptCount := 1; !isRepeated; attemptCount++ {
-		err := c.attemptSnapshots(ctx, images, specs, verifier)
+		err := c.retryDuringFailover(ctx, images, func() error { return c.attemptSnapshots(ctx, images, specs, verifier) })
 		if err == nil {
 			break
 		}
@@ -69,7 +69,7 @@ func (c *Coordinator) attemptSnapshots(ctx context.Context, images []base.FileID
 	}
 	if err = c.addLayersToUnits(ctx, start, heads...); err == nil {
 		err = c.runWithoutLayouts(ctx, "snapshot", images, func() error {
-			return c.commitSnapshots(slices.Compact(units), metadata.CommitSnapshots{Snapshots: prepared, Verifier: verifier})
+			return c.commitSnapshots(ctx, slices.Compact(units), metadata.CommitSnapshots{Snapshots: prepared, Verifier: verifier})
 		})
 	}
 	if err != nil {
@@ -80,7 +80,7 @@ func (c *Coordinator) attemptSnapshots(ctx context.Context, images []base.FileID
 
 // commitSnapshots runs while the images have no layout. The flush keeps a crash of
 // a unit from changing a snapshot that has the unsaved writes of a fenced host.
-func (c *Coordinator) commitSnapshots(units []base.UnitID, command metadata.CommitSnapshots) error {
+func (c *Coordinator) commitSnapshots(ctx context.Context, units []base.UnitID, command metadata.CommitSnapshots) error {
 	for _, snapshot := range command.Snapshots {
 		if err := c.cleanTail(snapshot.Image, metadata.MaxFileSize); err != nil { // A clone could grow over it.
 			return err
@@ -89,8 +89,7 @@ func (c *Coordinator) commitSnapshots(units []base.UnitID, command metadata.Comm
 	if err := c.runDurably(units, nil); err != nil {
 		return err
 	}
-	_, err := metastore.Propose(c.Leader, command)
-	return err
+	return ProposeEffect(ctx, c, command)
 }
 
 // DeleteSnapshot removes the name of a snapshot. A cleanup job frees its blocks, unless clones need them.
@@ -106,7 +105,7 @@ func (c *Coordinator) RenameSnapshot(ctx context.Context, snapshot base.FileID, 
 // changeSnapshotName needs none of the snapshot's units, so the images of a lost one can be deleted.
 func changeSnapshotName(ctx context.Context, c *Coordinator, snapshot base.FileID, command metadata.Command[metadata.None]) error {
 	start, units := c.BeginRead(), slices.DeleteFunc(c.listUnitsOfFiles(snapshot), c.isUnitUnavailable)
-	if _, err := metastore.Propose(c.Leader, command); err != nil {
+	if err := ProposeEffect(ctx, c, command); err != nil {
 		return err
 	}
 	if err := c.ConfirmChange(ctx, start, units); err != nil {
@@ -122,7 +121,8 @@ func (c *Coordinator) CloneSnapshot(ctx context.Context, snapshot base.FileID, c
 	}
 	start, isRepeated := c.BeginRead(), false
 	if c.View(func(state *metadata.State) { isRepeated = len(clones) > 0 && state.HasClones(clones) }); !isRepeated {
-		if err := c.createClones(ctx, start, snapshot, clones); err != nil {
+		err := c.retryDuringFailover(ctx, []base.FileID{snapshot}, func() error { return c.createClones(ctx, start, snapshot, clones) })
+		if err != nil {
 			return err
 		}
 	}
@@ -139,7 +139,7 @@ func (c *Coordinator) createClones(ctx context.Context, start metastore.ReadMark
 		heads = append(heads, clone.Head)
 	}
 	if err = c.addLayersToUnits(ctx, start, heads...); err == nil {
-		_, err = metastore.Propose(c.Leader, metadata.CreateClones{Snapshot: snapshot, Clones: prepared})
+		err = ProposeEffect(ctx, c, metadata.CreateClones{Snapshot: snapshot, Clones: prepared})
 	}
 	if err != nil {
 		c.abandonLayers(heads)

@@ -33,7 +33,7 @@ func newLayerFixture(t *testing.T, unitCount int) *layerFixture {
 	state := metadata.NewState()
 	_, err := metadata.Execute(state, metadata.Header{}, metadata.StartArchive{})
 	require.NoError(t, err)
-	f := newFixtureWithState(t, testcluster.Options{UnitCount: unitCount}, func(config *Config) { config.AllowsSnapshots = true }, state)
+	f := newFixtureWithState(t, testcluster.Options{UnitCount: unitCount}, nil, state)
 	return &layerFixture{fixture: f, writer: f.addHost("writer"), contents: map[base.FileID][]byte{}, attachments: map[base.FileID]base.AttachmentID{}}
 }
 
@@ -131,6 +131,7 @@ func (f *layerFixture) replaceLeader() {
 	f.waitUntil("the units are ready", func(state *metadata.State) bool {
 		return !slices.ContainsFunc(state.ListUnits(), func(unit metadata.Unit) bool { return !state.IsUnitReady(unit) })
 	})
+	require.Equal(f.t, f.Units.CheckUnits(f.t.Context()), nil) // It waits for the data sessions, which follow.
 	f.waitForArchive()
 }
 
@@ -362,7 +363,53 @@ func TestManyClonesOutliveTheirTemplate(t *testing.T) {
 	require.Equal(t, f.Clone().GetAllocatedBytes(template), metadata.DefaultExtentSize)
 }
 
-func TestSnapshotsAreRefusedByDefault(t *testing.T) {
-	f := newDefaultFixture(t)
-	f.requireError(f.CreateSnapshots(t.Context(), []metadata.SnapshotSpec{{Image: f.createImage(), Name: "first"}}, nil), ErrSnapshotsDisabled)
+func TestSnapshotsAreRefusedWithoutAnArchive(t *testing.T) {
+	f := newFixture(t, testcluster.Options{}, keepReuseLog)
+	f.requireError(f.CreateSnapshots(t.Context(), []metadata.SnapshotSpec{{Image: f.createImage(), Name: "first"}}, nil), metadata.ErrUnitUnavailable)
+}
+
+func TestDeletingAnOlderSnapshotAddsNoPageToUnchangedRegions(t *testing.T) {
+	f := newLayerFixture(t, 1)
+	image := f.addImage(metadata.Placement{})
+	measurePool := func() uint64 {
+		f.check(f.recordPoolSizes())
+		return f.Clone().GetPoolSpace().Layers
+	}
+	f.writeBytes(image, base.FileRange{End: layeredImageSize}, 1)
+	older := f.addSnapshot(image)
+	f.writeBytes(image, firstBlock, 2)
+	f.addSnapshot(image)
+	previousSize := measurePool()
+	f.deleteFile(older)
+	f.waitForCleanups()
+	f.requireAllContents()
+	if size := measurePool(); size > previousSize {
+		t.Errorf("the pool has grown from %d to %d bytes", previousSize, size)
+	}
+}
+
+func TestSnapshotWaitsForANewLeaderToTakeOverItsUnit(t *testing.T) {
+	f := newLayerFixture(t, 1)
+	image := f.addImage(metadata.Placement{})
+	f.writeBytes(image, firstBlock, 1)
+	f.failOver()
+	f.addSnapshot(image)
+	f.requireAllContents()
+}
+
+// The recall follows the copy, so the write must go home although the layer has never changed its block.
+func TestWriteDuringTheCleanupOfTheLastSnapshotSurvivesIt(t *testing.T) {
+	f := newLayerFixture(t, 1)
+	image := f.addImage(metadata.Placement{})
+	h := f.addHost("host").attachImage(image)
+	f.check(h.writeMediated(image, Segment{0, newBlock(1)}))
+	snapshot := f.addSnapshot(image)
+	writeDirect := h.register(h.getWriteLayout(image, firstBlock))
+	f.deleteFile(snapshot)
+	h.waitForRecall()
+	f.check(writeDirect(2))
+	copy(f.contents[image], newBlock(2))
+	h.answerRecall()
+	f.requireNoLayers()
+	f.requireAllContents()
 }

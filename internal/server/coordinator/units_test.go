@@ -14,6 +14,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -76,11 +77,43 @@ func TestMediatedWriteSurvivesPowerLossOfUnit(t *testing.T) {
 	f.requireContents(file, 0, newBlock(2))
 }
 
+// registerKeyToFence is register for a key that will be fenced. A reconciliation may end its session,
+// which proves no fence, so requireRefusal then also logs in again, as a host would.
+func (h *host) registerKeyToFence(extent base.Extent) (requireRefusal func()) {
+	writeDirect := h.register(extent)
+	unit, _ := h.Clone().GetUnit(extent.Unit)
+	record, _ := h.Clone().GetHost(h.name)
+	login := h.Units.GetUnitLogin(unit, record, h.key)
+	return func() {
+		h.t.Helper()
+		if err := writeDirect(1); !errors.Is(err, initiator.ErrSessionLost) {
+			h.requireStatus(err, scsi.StatusReservationConflict)
+			return
+		}
+		session, err := initiator.Login(h.t.Context(), login)
+		if err == nil {
+			defer session.Close()
+			h.requireStatus(session.Register(h.t.Context(), h.key), scsi.StatusReservationConflict)
+		} else if _, isRefusal := errors.AsType[iscsi.LoginStatus](err); !isRefusal {
+			h.t.Fatalf("the login with a dead key has failed with %v, expected a refusal", err)
+		}
+	}
+}
+
+// requireNoStrayKey expects that no unit has a registration of a key whose fence is over.
+func (f *fixture) requireNoStrayKey() {
+	f.t.Helper()
+	f.waitUntil("no fence is pending", func(state *metadata.State) bool { return len(state.ListFences()) == 0 })
+	if problems := f.Units.CheckUnits(f.t.Context()); len(problems) > 0 {
+		f.t.Fatalf("the units have the problems %q, expected none", problems)
+	}
+}
+
 func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 	f := newFixture(t, testcluster.Options{UnitCount: 2}, func(config *Config) { config.Units.SuspendTimeout = shortTimeout })
 	blocked, unaffected := f.createFile("blocked"), f.createFile("unaffected")
 	holder, successor := f.addHost("holder"), f.addHost("successor")
-	writeDirect := holder.register(holder.getWriteLayout(blocked, firstBlock))
+	requireRefusal := holder.registerKeyToFence(holder.getWriteLayout(blocked, firstBlock))
 	holder.getWriteLayout(unaffected, firstBlock)
 	node := f.getPrimaryNode(blocked)
 	f.check(node.Pause())
@@ -92,7 +125,8 @@ func TestSilentUnitBlocksOnlyItsFiles(t *testing.T) {
 	f.waitForReason(blocked, metadata.ErrUnitUnavailable.Error())
 	f.check(node.Resume())
 	f.check(<-result)
-	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
+	requireRefusal()
+	f.requireNoStrayKey()
 }
 
 // preemptDroppingConn loses every preempt while isDropping is set. Pings are
@@ -139,7 +173,7 @@ func TestUnitThatAnswersNoPreemptLeavesService(t *testing.T) {
 func TestFencesDoNotAccumulateOnASilentUnit(t *testing.T) {
 	f := newFixture(t, testcluster.Options{}, func(config *Config) { config.Units.SuspendTimeout = shortTimeout })
 	file, departed := f.createFile("file"), f.addHost("departed")
-	writeDirect := departed.register(base.Extent{Unit: f.getHomeUnit(file).ID})
+	requireRefusal := departed.registerKeyToFence(base.Extent{Unit: f.getHomeUnit(file).ID})
 	node := f.getPrimaryNode(file)
 	f.check(node.Pause())
 	f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitOutOfService)
@@ -148,7 +182,8 @@ func TestFencesDoNotAccumulateOnASilentUnit(t *testing.T) {
 
 	f.check(node.Resume())
 	f.waitForUnitStatus(f.getHomeUnit(file).ID, metadata.UnitInService)
-	f.requireStatus(writeDirect(1), scsi.StatusReservationConflict)
+	requireRefusal()
+	f.requireNoStrayKey()
 }
 
 func TestOldOrEmptyUnitIsQuarantined(t *testing.T) {

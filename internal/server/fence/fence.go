@@ -41,11 +41,11 @@ type Device interface {
 type Log interface {
 	// ReadIndex succeeds only if the term was still current after the call began.
 	ReadIndex(ctx context.Context) error
-	// WaitForOtherUnits announces that this unit has preempted keys. It returns once
-	// every other unit in service has preempted those that had layouts, or after a lease.
-	WaitForOtherUnits(ctx context.Context, keys []base.Key) error
-	// Propose returns once command has been applied.
-	Propose(ctx context.Context, command metadata.Command[metadata.None]) error
+	// Confirm announces that the unit has preempted the keys of command. It logs command once every
+	// other unit in service has preempted those that had layouts, or after a lease (safety rule 4).
+	Confirm(ctx context.Context, command metadata.ConfirmFence) error
+	// Activate returns once command has been applied.
+	Activate(ctx context.Context, command metadata.ActivateUnit) error
 }
 
 // ErrKeyLost means that the leader's key has been removed from the unit or
@@ -134,10 +134,7 @@ func (d *Driver) Plan(state *metadata.State) (Task, bool) {
 	switch {
 	case task.IsTakeover:
 		// A takeover waits for no other unit, so the next task confirms blockingKeys.
-		task.Keys, task.highestKey = idleKeys, state.HighestKey()
-		for _, holder := range state.ListKeyHolders() {
-			task.liveKeys = append(task.liveKeys, holder.Key)
-		}
+		task.Keys, task.highestKey, task.liveKeys = idleKeys, state.HighestKey(), state.ListLiveKeys()
 	case len(blockingKeys) == 0:
 		task.Keys = idleKeys[:min(len(idleKeys), maxIdleKeysPerTask)]
 	}
@@ -180,13 +177,9 @@ func (d *Driver) Execute(ctx context.Context, task Task) error {
 	}
 	if task.IsTakeover {
 		d.hasReserved = true
-		return d.log.Propose(ctx, metadata.ActivateUnit{Unit: d.unit, FencedKeys: task.Keys})
+		return d.log.Activate(ctx, metadata.ActivateUnit{Unit: d.unit, FencedKeys: task.Keys})
 	}
-	// A confirmation releases the files on this unit, so it waits for all preempts (safety rule 4).
-	if err := d.log.WaitForOtherUnits(ctx, task.Keys); err != nil {
-		return err
-	}
-	return d.log.Propose(ctx, metadata.ConfirmFence{Unit: d.unit, Keys: task.Keys})
+	return d.log.Confirm(ctx, metadata.ConfirmFence{Unit: d.unit, Keys: task.Keys})
 }
 
 // takeOver makes the leader the reservation holder and removes all older leaders and dead host keys.

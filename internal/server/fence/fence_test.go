@@ -93,9 +93,15 @@ func (c *fakeCluster) ReadKeys(context.Context) ([]base.Key, error) {
 
 func (c *fakeCluster) ReadIndex(context.Context) error { return c.finishCall(nil) }
 
-func (c *fakeCluster) WaitForOtherUnits(context.Context, []base.Key) error { return c.finishCall(nil) }
+func (c *fakeCluster) Confirm(_ context.Context, command metadata.ConfirmFence) error {
+	return c.propose(command)
+}
 
-func (c *fakeCluster) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
+func (c *fakeCluster) Activate(_ context.Context, command metadata.ActivateUnit) error {
+	return c.propose(command)
+}
+
+func (c *fakeCluster) propose(command metadata.Command[metadata.None]) error {
 	_, err := metadata.Execute(c.state, metadata.Header{}, command)
 	return c.finishCall(err)
 }

@@ -3,6 +3,7 @@ package metastore
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -35,8 +36,9 @@ type AppliedCommand struct {
 // GetNext returns nil while c is the last.
 func (c *AppliedCommand) GetNext() *AppliedCommand { return c.next.Load() }
 
-// commandList is the latest commands of a Store, whose lock guards it.
+// commandList is the latest commands of a Store. A change needs both Store.writeMutex and mutex.
 type commandList struct {
+	mutex       sync.Mutex
 	first, last *AppliedCommand
 	byteCount   int // Of those after first.
 	// requiredIndexes has the last command after first that each file waits for, and earlierRequiredIndex bounds the earlier ones.
@@ -47,7 +49,10 @@ type commandList struct {
 func (l *commandList) reset(state *metadata.State) {
 	archive := state.GetArchive()
 	start := &AppliedCommand{Position: archive.Position}
-	*l = commandList{first: start, last: start, requiredIndexes: map[base.FileID]uint64{}, earlierRequiredIndex: archive.RequiredIndex}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.first, l.last, l.byteCount = start, start, 0
+	l.requiredIndexes, l.earlierRequiredIndex = map[base.FileID]uint64{}, archive.RequiredIndex
 }
 
 // add follows each entry that state has applied.
@@ -61,6 +66,8 @@ func (l *commandList) add(entry []byte, state *metadata.State) {
 		return
 	}
 	command := &AppliedCommand{Entry: entry, Position: position, files: state.ListRequiredFiles()}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	for _, id := range command.files {
 		l.requiredIndexes[id] = position.Index
 	}
@@ -79,8 +86,8 @@ func (l *commandList) add(entry []byte, state *metadata.State) {
 
 // GetRequiredIndex returns an index up to which an archive has every extent, name and size of files.
 func (s *Store) GetRequiredIndex(files []base.FileID) uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.commands.mutex.Lock()
+	defer s.commands.mutex.Unlock()
 	index := s.commands.earlierRequiredIndex
 	for _, id := range files {
 		index = max(index, s.commands.requiredIndexes[id])
@@ -96,16 +103,16 @@ func (s *Store) GetArchive() (archive metadata.Archive) {
 
 // CloneWithLastCommand is Clone that also returns the command at the clone's position.
 func (s *Store) CloneWithLastCommand() (*metadata.State, *AppliedCommand) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.state.Clone(), s.commands.last
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.current.Load().state.Clone(), s.commands.last
 }
 
 // FindCommand returns the command at position, or fails with ErrCommandDropped or ErrCommandUnknown.
 func (s *Store) FindCommand(position base.ArchivePosition) (*AppliedCommand, error) {
-	s.mutex.RLock()
+	s.commands.mutex.Lock()
 	command := s.commands.first
-	s.mutex.RUnlock()
+	s.commands.mutex.Unlock()
 	if position.Index < command.Position.Index {
 		return nil, ErrCommandDropped
 	}

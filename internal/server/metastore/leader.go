@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +29,12 @@ type Log interface {
 // proposals change the state in that term, so View already reflects each
 // proposal that has returned. ReadIndex is needed to rule out a newer leader.
 type Leader struct {
+	*leadership
+	scope base.UnitID // See ScopeToUnit.
+}
+
+// leadership is what the Leaders of one term share.
+type leadership struct {
 	*Store
 	HashedLog
 	log    Log
@@ -39,14 +44,14 @@ type Leader struct {
 	startedRound, confirmedRound atomic.Uint64
 	// earlierProposals is set by ObserveConnection until they have been applied.
 	earlierProposals atomic.Pointer[<-chan struct{}]
-
-	mutex   sync.Mutex
-	changed chan struct{} // Closed and replaced by NotifyChange.
+	notifier         notifier
 }
 
 // NewLeader returns the leader that writes to store through log.
 func NewLeader(store *Store, log Log) *Leader {
-	return &Leader{Store: store, HashedLog: findHashedLog(log), log: log, budget: newCostBudget(), changed: make(chan struct{})}
+	return &Leader{leadership: &leadership{
+		Store: store, HashedLog: findHashedLog(log), log: log, budget: newCostBudget(), notifier: notifier{channels: map[base.UnitID]chan struct{}{}},
+	}}
 }
 
 // Term returns the term of this leadership.
@@ -125,7 +130,7 @@ func ProposeAndNotify[R any](l *Leader, header metadata.Header, command metadata
 		return result, applied.err
 	}
 	if !metadata.GetTraits(command).Has(metadata.TraitWakesNobody) {
-		l.NotifyChange()
+		l.notifier.wakeWatchers(applied.unitChanges)
 	}
 	return applied.result.(R), nil
 }
@@ -135,48 +140,4 @@ func convertLogError(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrTermEnded, err)
-}
-
-// WatchChange returns a channel that is closed after the next change of keys,
-// fences, hosts, units or free space. Call it before reading the state.
-func (l *Leader) WatchChange() <-chan struct{} {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.changed
-}
-
-// NotifyChange wakes the callers of WatchChange, also for a change that is not replicated.
-func (l *Leader) NotifyChange() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	close(l.changed)
-	l.changed = make(chan struct{})
-}
-
-// WaitUntil calls isDone now, after every change and at least every interval,
-// until it returns true, ctx ends or the term ends.
-func (l *Leader) WaitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for l.Context().Err() == nil {
-		changed := l.WatchChange()
-		if isDone() {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ticker.C:
-		case <-ctx.Done():
-		case <-l.Context().Done():
-		}
-		if ctx.Err() != nil && l.Context().Err() == nil {
-			return context.Cause(ctx)
-		}
-	}
-	return ErrTermEnded
-}
-
-// RunOnChange calls step now, after every change and at least every interval, until ctx or the term ends.
-func (l *Leader) RunOnChange(ctx context.Context, interval time.Duration, step func()) {
-	_ = l.WaitUntil(ctx, interval, func() bool { step(); return false }) // It fails only because one of them ended.
 }

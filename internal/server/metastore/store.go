@@ -18,18 +18,42 @@ type Store struct {
 	// ObservePanic receives the error of each command that has panicked. Set it before the first Apply.
 	ObservePanic func(error)
 
-	mutex    sync.RWMutex
-	state    *metadata.State
-	history  atomic.Pointer[base.History] // That of state.
-	commands commandList
+	// writeMutex serializes changes and clones of the current version. Queries do not take it.
+	writeMutex sync.Mutex
+	current    atomic.Pointer[stateVersion]
+	history    atomic.Pointer[base.History] // That of current.
+	commands   commandList
+}
+
+// stateVersion is changed in place only while it is current and has no reader.
+type stateVersion struct {
+	mutex sync.RWMutex
+	state *metadata.State
 }
 
 // NewStore returns a store that takes ownership of state.
 func NewStore(state *metadata.State) *Store {
-	s := &Store{state: state, ObservePanic: func(error) {}}
+	s := &Store{ObservePanic: func(error) {}}
+	s.current.Store(&stateVersion{state: state})
 	s.commands.reset(state)
-	s.publishHistoryLocked()
+	s.publishHistory(state)
 	return s
+}
+
+// changeState never waits for a query. It runs on Raft's goroutine, and in a busy process the readers that one
+// change admits are scheduled so late that the followers would miss their heartbeats. They keep their version instead.
+func (s *Store) changeState(change func(*stateVersion)) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	version := s.current.Load()
+	if !version.mutex.TryLock() {
+		version = &stateVersion{state: version.state.Clone()}
+		version.mutex.Lock()
+		s.current.Store(version)
+	}
+	defer version.mutex.Unlock()
+	change(version)
+	s.publishHistory(version.state)
 }
 
 // GetHistory returns the history of the state. Unlike other methods, it may be called inside View.
@@ -37,51 +61,48 @@ func (s *Store) GetHistory() base.History { return *s.history.Load() }
 
 // BeginHistory implements replication.HistoryRecorder.
 func (s *Store) BeginHistory(history base.History) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.SetHistory(history)
-	s.publishHistoryLocked()
+	s.changeState(func(version *stateVersion) { version.state.SetHistory(history) })
 }
 
-func (s *Store) publishHistoryLocked() {
-	if published := s.history.Load(); published == nil || published.ID != s.state.GetHistory().ID {
-		s.history.Store(new(s.state.GetHistory()))
+func (s *Store) publishHistory(state *metadata.State) {
+	if published := s.history.Load(); published == nil || published.ID != state.GetHistory().ID {
+		s.history.Store(new(state.GetHistory()))
 	}
 }
 
-// View runs query on this server's copy, which may lag behind the cluster's. No
-// command is applied meanwhile, so query must be short and must not call View.
+// View runs query on this server's copy, which may lag behind the cluster's. query sees every
+// command that was applied before the call, and none that is applied while it runs.
 func (s *Store) View(query func(*metadata.State)) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	query(s.state)
+	version := s.current.Load()
+	version.mutex.RLock()
+	defer version.mutex.RUnlock()
+	query(version.state)
 }
 
 // Clone returns a private copy of the state in constant time, for long queries.
 func (s *Store) Clone() *metadata.State {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.state.Clone()
+	state, _ := s.CloneWithLastCommand()
+	return state
 }
 
 // outcome is what Apply returns to the proposer of a command.
 type outcome struct {
-	result any
-	err    error
+	result      any
+	err         error
+	unitChanges metadata.UnitChanges
 }
 
-// Apply executes committed commands under one acquisition of the lock. Each
-// release admits the blocked readers, and the next acquisition has to wait until
-// all of them have been scheduled.
+// Apply executes committed commands as one change, so that they copy the state at most once.
 func (s *Store) Apply(commands ...[]byte) []any {
 	outcomes := make([]any, len(commands))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, command := range commands {
-		outcomes[index] = s.applyCommand(s.state.Apply, command)
-		s.commands.add(command, s.state)
-	}
-	s.publishHistoryLocked()
+	s.changeState(func(version *stateVersion) {
+		for index, command := range commands {
+			applied := s.applyCommand(version.state.Apply, command)
+			applied.unitChanges = version.state.GetUnitChanges()
+			outcomes[index] = applied
+			s.commands.add(command, version.state)
+		}
+	})
 	return outcomes
 }
 
@@ -100,7 +121,7 @@ func (s *Store) applyCommand(apply func([]byte) (any, error), command []byte) ou
 		}
 		s.ObservePanic(err)
 	}
-	return outcome{result, err}
+	return outcome{result: result, err: err}
 }
 
 // Snapshot captures the state.
@@ -131,10 +152,9 @@ func (s *Store) Restore(snapshot io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state = state
-	s.commands.reset(state)
-	s.publishHistoryLocked()
+	s.changeState(func(version *stateVersion) {
+		version.state = state
+		s.commands.reset(state)
+	})
 	return nil
 }

@@ -57,8 +57,9 @@ func (s *Server) identifyPeer(ctx context.Context, transport net.Conn) (net.Conn
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { transport.Close() })()
 
-	stream, err := oncrpc.AcceptTLS(ctx, transport, s.config.Credentials.NewServerConfig(pki.RoleHost, pki.RoleAdmin, pki.RoleServer))
-	if err != nil {
+	paced := &pacedConn{Conn: transport, ctx: ctx, processors: s.handshakeProcessors}
+	stream, err := oncrpc.AcceptTLS(ctx, paced, s.config.Credentials.NewServerConfig(pki.RoleHost, pki.RoleAdmin, pki.RoleServer))
+	if paced.stopPacing(); err != nil {
 		return nil, Peer{}, err
 	}
 	secured, isTLS := stream.(*tls.Conn)

@@ -79,6 +79,9 @@ type fileContext struct {
 // runCompound returns the encoded COMPOUND4res for request, or an error that
 // wraps xdr.ErrMalformed or, if it is abandoned, coordinator.ErrTermEnded.
 func (t *term) runCompound(peer Peer, request *oncrpc.Request) ([]byte, error) {
+	t.coordinator.Pacer.AddTask()
+	defer t.coordinator.Pacer.RemoveTask()
+	t.coordinator.Pacer.WaitForTurn()
 	c := &compound{
 		term: t, peer: peer, user: identifyUser(peer, request.Credential),
 		request: request, arguments: xdr.NewDecoder(request.Arguments), results: make(xdr.Encoder, 0, 256),

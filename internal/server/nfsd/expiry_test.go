@@ -35,6 +35,9 @@ func TestLockConflictRevokesOnlyTheLapsedOwnersStateOfThatFile(t *testing.T) {
 	server.failOver()
 	holder, reader, contender := mount(t, server.address), mount(t, server.address), mount(t, server.address)
 	contested, unrelated, open := holder.lockFirstByte("file"), holder.lockFirstByte("other"), reader.openFile(0)
+	testcluster.WaitUntil(t, "the lease has ended", func() bool {
+		return server.getTerm().coordinator.GetSilenceTime(base.ClientID(holder.id)) >= server.leaseTime
+	})
 	contender.lockFirstByte("file")
 	holder.expect(nfsv4.NFS4ERR_BAD_STATEID, newLookup("file"), newWrite(contested, 0, ""))
 	holder.run(newLookup("other"), newWrite(unrelated, 0, ""))

@@ -106,6 +106,7 @@ func (s *testServer) failOver() {
 	settings := coordinator.Config{LeaseTime: s.leaseTime, MaxWait: time.Millisecond, Recaller: s, Logger: s.config.Logger, Metrics: coordinator.NewMetrics(nil)}
 	leader, err := coordinator.Begin(settings, metastore.NewLeader(s.config.Store, s.witnesses.Attach(s.log)), 0)
 	require.NoError(s.t, err)
+	go leader.RunClock(s.log.ctx)
 	s.beginTerm(leader)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
@@ -52,9 +53,10 @@ type Server struct {
 	config Config
 	scope  atomic.Pointer[termScope]
 
-	handshakes  *quota // Connections that are not yet identified, by source address.
-	hosts       *hostBudgets
-	warningRate rate.Sometimes
+	handshakes          *quota // Connections that are not yet identified, by source address.
+	handshakeProcessors *semaphore.Weighted
+	hosts               *hostBudgets
+	warningRate         rate.Sometimes
 
 	operationCounts *prometheus.CounterVec
 	connectionCount prometheus.Gauge
@@ -65,10 +67,11 @@ type Server struct {
 func New(config Config) *Server {
 	metrics := promauto.With(config.Registerer)
 	s := &Server{
-		config:      config,
-		handshakes:  newQuota(maxHandshakes, maxHandshakesPerAddress),
-		hosts:       &hostBudgets{connections: newQuota(maxConnections, maxConnectionsPerHost)},
-		warningRate: rate.Sometimes{First: 10, Interval: time.Second},
+		config:              config,
+		handshakes:          newQuota(maxHandshakes, maxHandshakesPerAddress),
+		handshakeProcessors: newHandshakeProcessors(),
+		hosts:               &hostBudgets{connections: newQuota(maxConnections, maxConnectionsPerHost)},
+		warningRate:         rate.Sometimes{First: 10, Interval: time.Second},
 		operationCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fencefs_nfs_operations_total", Help: "NFS operations run, by operation and status.",
 		}, []string{"operation", "status"}),

@@ -51,16 +51,35 @@ func TestTruncatedRequestKeepsTheResultsOfItsOperations(t *testing.T) {
 	expectEqual(t, "result count", len(reply.Resarray), 4)
 }
 
+// hasRenewedLease reports whether action renews the lease of client. It reads the lease clock, which stops while this process is starved.
+func hasRenewedLease(t *testing.T, leader *coordinator.Coordinator, client base.ClientID, action func()) bool {
+	// getRenewalBounds returns two readings of the clock between which the last renewal lies. No client has id 0.
+	getRenewalBounds := func() (earliest, latest time.Duration) {
+		before, silenceTime, after := leader.GetSilenceTime(0), leader.GetSilenceTime(client), leader.GetSilenceTime(0)
+		return before - silenceTime, after - silenceTime
+	}
+	_, previousRenewal := getRenewalBounds()
+	testcluster.WaitUntil(t, "the lease clock advances", func() bool { return leader.GetSilenceTime(0) > previousRenewal })
+	startTime := leader.GetSilenceTime(0)
+	action()
+	var earliest, latest time.Duration
+	testcluster.WaitUntil(t, "both bounds lie on one side of the action's start", func() bool {
+		earliest, latest = getRenewalBounds()
+		return latest < startTime || earliest > previousRenewal
+	})
+	return latest >= startTime
+}
+
 func TestFailedSequenceChangesNeitherSlotNorLease(t *testing.T) {
 	server := startTestServer(t)
 	c := newTestClient(t, dialFrom(t, "127.0.0.1", server.address))
 	c.startSession(func(a *nfsv4.CreateSession4args) { a.CsaForeChanAttrs.CaMaxresponsesizeCached = 10 })
-	leader, renewalBound := server.getTerm().coordinator, time.Now()
-	c.sequence.SaCachethis = true
-	c.expect(nfsv4.NFS4ERR_REP_TOO_BIG_TO_CACHE)
-	c.sequence.SaCachethis = false
-	c.expect(nfsv4.NFS4ERR_SEQ_MISORDERED)
-	if elapsed := time.Since(renewalBound); leader.GetSilenceTime(base.ClientID(c.id)) < elapsed {
+	if hasRenewedLease(t, server.getTerm().coordinator, base.ClientID(c.id), func() {
+		c.sequence.SaCachethis = true
+		c.expect(nfsv4.NFS4ERR_REP_TOO_BIG_TO_CACHE)
+		c.sequence.SaCachethis = false
+		c.expect(nfsv4.NFS4ERR_SEQ_MISORDERED)
+	}) {
 		t.Error("a failed SEQUENCE renewed the lease")
 	}
 	c.sequence.SaSequenceid -= 2
@@ -73,13 +92,7 @@ func TestRunningRequestHoldsTheLease(t *testing.T) {
 	loaded := current.findLoadedSession(c.sequence.SaSessionid)
 	expectRenewal := func(description string, expected bool, action func()) {
 		t.Helper()
-		startTime := time.Now()
-		action()
-		minSilenceTime := time.Since(startTime)
-		silenceTime := current.coordinator.GetSilenceTime(base.ClientID(c.id))
-		if expected && silenceTime > time.Since(startTime) || !expected && silenceTime < minSilenceTime {
-			t.Errorf("%s: client is silent for %v, expected renewal = %t", description, silenceTime, expected)
-		}
+		expectEqual(t, "renewal by "+description, hasRenewedLease(t, current.coordinator, base.ClientID(c.id), action), expected)
 	}
 	expectRenewal("idle session", false, current.maintainSessions)
 

@@ -57,10 +57,10 @@ func (s *Server) QueryActivity(ctx context.Context, client base.ClientID, file b
 	return result.Decode(), err
 }
 
-// ReportResize implements coordinator.Recaller.
-func (s *Server) ReportResize(ctx context.Context, client base.ClientID, file base.FileID, owner string) error {
+// ReportChange implements coordinator.Recaller.
+func (s *Server) ReportChange(ctx context.Context, client base.ClientID, file base.FileID, owner string) error {
 	arguments := companion.UsageArguments{File: uint64(file), Owner: []byte(owner)}
-	return s.callClient(ctx, client, companion.ReportResizeProcedure, &arguments, new(companion.StatusResult))
+	return s.callClient(ctx, client, companion.ReportChangeProcedure, &arguments, new(companion.StatusResult))
 }
 
 // callClient is callProcedure on the connection that carries the client's back channel.

@@ -148,7 +148,7 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		plan.KeptUnits[r.Unit] = control.RestorePoint{}
 		input.Units[r.ID] = metadata.ArchivedUnit{
 			Replicas: r.Replicas, Mirror: r.Mirror, Zeroing: r.stamp, IsOld: r.isOld, ForeignRanges: foreignRanges,
-			LayerRows: r.layerRows, AreLayersUnknown: r.layerFailure != nil,
+			LayerRows: r.layerRows, AreLayersUnknown: r.layerFailure != nil, Witnesses: p.findWitnesses(r),
 		}
 		p.assessUnit(&plan, r)
 	}
@@ -158,6 +158,14 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		p.assessLayers(&plan)
 	}
 	return plan, err
+}
+
+func (p *archivePlanner) findWitnesses(r unitReading) metadata.RestoredWitnesses {
+	witnesses := p.FindWitnesses(r.Unit, r.isOld)
+	if r.readFailure == nil {
+		witnesses.UnreadIndex = max(r.lastIndex, p.Base.GetArchive().Position.Index) + 1
+	}
+	return witnesses
 }
 
 // describeSource says where the base comes from, and why it may not be the last state of the lost servers.
@@ -186,7 +194,19 @@ func (p *archivePlanner) describeSource(plan *survey.Plan) {
 func (p *archivePlanner) assessLayers(plan *survey.Plan) {
 	layers := plan.Layers
 	if len(layers.NewerPaths) > 0 {
-		plan.Notes = append(plan.Notes, fmt.Sprintf("Images %q keep their newest writes. Their later snapshots and clones are deleted.", layers.NewerPaths))
+		plan.Notes = append(plan.Notes, fmt.Sprintf("Images %q keep their newest writes.", layers.NewerPaths))
+	}
+	if layers.HasNewerLayers && p.isRewind {
+		plan.Notes = append(plan.Notes, "Snapshots and clones from after the backup are deleted.")
+	}
+	if len(layers.RecoveredPaths) > 0 {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("Later snapshots and clones are recovered as %q, without the extents that were first written after the backup.", layers.RecoveredPaths))
+	}
+	for _, path := range layers.IncompletePaths {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("Later snapshots of %q are lost, because a unit with its extents lacks their layers.", path))
+	}
+	if layers.UnmappedImageCount > 0 {
+		plan.Notes = append(plan.Notes, fmt.Sprintf("%d later images are lost with their snapshots, because the metadata has none of their extents.", layers.UnmappedImageCount))
 	}
 	for _, path := range layers.DeletedSnapshotPaths {
 		plan.Notes = append(plan.Notes, fmt.Sprintf("Snapshot %q is deleted, because a unit lacks its layer.", path))
@@ -253,6 +273,10 @@ func (p *archivePlanner) assessUnit(plan *survey.Plan, r unitReading) {
 	}
 	if r.readFailure != nil {
 		p.addRisk(plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("unit %s may have a newer archive or have reused blocks: %v", r.Name, r.readFailure)})
+	}
+	if r.Witnesses.IsUnread(r.lastIndex, p.Base.GetArchive()) {
+		cause := fmt.Sprintf("unit %s has archived commands that an earlier restore did not read, and the cluster has continued without them", r.Name)
+		plan.Risks = append(plan.Risks, survey.Risk{Kind: survey.RiskOther, Cause: cause, Paths: p.Base.ListPaths()})
 	}
 	if r.layerFailure != nil {
 		p.addRisk(plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("unit %s may have writes in layers that the metadata lacks: %v", r.Name, r.layerFailure)})

@@ -32,8 +32,9 @@ type Options struct {
 type Request struct {
 	Options
 	Access units.Config
-	// Configured are the units in the server's configuration.
+	// Configured and Machines are those in the server's configuration.
 	Configured []config.LogicalUnit
+	Machines   []config.Machine
 	// Backup is nil if the operator gives none.
 	Backup io.Reader
 	// SaveState receives the result.
@@ -59,7 +60,7 @@ type restorer struct {
 // It first only reads, and refuses any loss that the options do not accept. It then
 // fences every host, deposes every server that still runs, and reads again.
 func Run(ctx context.Context, request Request) (plan survey.Plan, err error) {
-	r := restorer{Request: request, access: survey.Config{Config: request.Access, OldReplicas: request.OldReplicas}}
+	r := restorer{Request: request, access: survey.Config{Config: request.Access, OldReplicas: request.OldReplicas, Machines: request.Machines}}
 	if request.Backup != nil {
 		r.backup, err = metadata.ReadSnapshot(bufio.NewReader(request.Backup))
 		if err != nil {
@@ -91,7 +92,7 @@ func (r *restorer) attemptRestore(ctx context.Context) (plan survey.Plan, err er
 	}
 	state, err := r.selectBase(found)
 	if err == nil {
-		err = r.checkNames(state, r.Configured)
+		err = r.checkNames(state, r.Configured, r.access.ListSlots(state))
 	}
 	if err != nil {
 		return plan, err
@@ -105,6 +106,9 @@ func (r *restorer) attemptRestore(ctx context.Context) (plan survey.Plan, err er
 		return r.restoreByInference(ctx, s)
 	}
 	isRewind := r.DiscardsLaterChanges && found.state != nil && found.state.GetArchive().Position != state.GetArchive().Position
+	if isRewind {
+		s.Latest = found.state
+	}
 	return r.restoreArchivedState(ctx, &archivePlanner{Survey: s, access: r.access, found: found, isRewind: isRewind})
 }
 
@@ -199,7 +203,7 @@ func checkNoLayers(ctx context.Context, s *survey.Survey) error {
 	return nil
 }
 
-func (o Options) checkNames(state *metadata.State, configured []config.LogicalUnit) error {
+func (o Options) checkNames(state *metadata.State, configured []config.LogicalUnit, slots []metadata.Replica) error {
 	for _, name := range o.LostUnits {
 		if _, err := state.LookupUnit(name); err != nil && o.UnitURLs[name] == "" &&
 			!slices.ContainsFunc(configured, func(unit config.LogicalUnit) bool { return unit.Name == name }) {
@@ -217,6 +221,9 @@ func (o Options) checkNames(state *metadata.State, configured []config.LogicalUn
 		for _, replica := range unit.Replicas {
 			isReplica[replica.Name] = true
 		}
+	}
+	for _, slot := range slots {
+		isReplica[slot.Name] = true
 	}
 	for flag, names := range map[string][]string{"--lost-replica": o.LostReplicas, "--old-replica": o.OldReplicas} {
 		for _, name := range names {

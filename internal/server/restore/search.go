@@ -47,6 +47,7 @@ func findNewestArchive(ctx context.Context, search *survey.DiskSearch, backup *m
 		if named != nil {
 			known = named.ListUnits()
 		}
+		known = append(known, metadata.Unit{Replicas: search.ListSlots(named)})
 		disks, err := search.OpenDisks(ctx, known)
 		if err == nil {
 			err = result.readLabels(ctx, search.Config, disks)

@@ -99,7 +99,7 @@ func (w *Writer) ZeroBatch(ctx context.Context, ranges []base.DeviceRange, onSta
 }
 
 // recordAndZero makes the record durable first, or a restore could take the zeroed
-// source of a move for the file's data. On a full disk, only the zeroing makes room for it.
+// source of a move for the file's data. On a full disk, only the zeroing frees space for it.
 func (w *Writer) recordAndZero(unit metadata.Unit, batch metadata.MarkZeroed, unlockLog func()) error {
 	recordErr := w.recordBatch(unit, batch)
 	if recordErr == nil {

@@ -21,12 +21,10 @@ const addressCheckInterval = failureTimeout + 2*pollInterval
 
 // FollowAddresses records the configured addresses of each replica that is silent at its recorded
 // ones and answers at those with its disk, until ctx ends. An outdated configuration therefore changes nothing.
-func (m *Manager) FollowAddresses(ctx context.Context, configured []config.LogicalUnit) {
+func (m *Manager) FollowAddresses(ctx context.Context, configured []config.UnitReplica) {
 	replicasByName := map[string]metadata.Replica{}
-	for _, unit := range configured {
-		for _, replica := range unit.Replicas {
-			replicasByName[replica.Name] = NewReplica(replica)
-		}
+	for _, replica := range configured {
+		replicasByName[replica.Name] = NewReplica(replica)
 	}
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for wait.Sleep(ctx, addressCheckInterval) {

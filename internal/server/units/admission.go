@@ -12,7 +12,10 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
-// keepConfigured reconciles the process when it needs it, and admits new keys in between.
+// keysPerReconciliation bounds the retired keys that a unit lists one by one.
+const keysPerReconciliation = 1024
+
+// keepConfigured reconciles the process when it needs it.
 func (r *replica) keepConfigured(ctx context.Context) {
 	l := r.link
 	var reconciledVersion uint64
@@ -22,23 +25,23 @@ func (r *replica) keepConfigured(ctx context.Context) {
 		// The history's id is part of the version, since a reconciliation stores the one that an upgrade assigns.
 		version := l.hostsVersion.Load() + l.deferralCount.Load() + uint64(l.leader.GetHistory().ID) + uint64(l.getIdentity(unit, true).SuspectFlushCounter)
 		version += uint64(l.leader.GetClusterVersion()) // It decides whether records are permitted.
+		l.leader.View(func(state *metadata.State) { version += uint64(state.HighestKey()) / keysPerReconciliation })
 		switch {
 		case status == nil || !slices.Contains(unit.Replicas, r.address):
 		case len(r.listAwaitedHosts(unit)) > 0:
 		case l.isDiscardDue(unit, r.address) && l.findServingPrimary(unit) == nil:
-		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch):
+		case !hasReconciled || version != reconciledVersion || status.NeedsReconcile(l.leader.Term(), getAssignedSet(unit).Epoch),
+			status.Mirror.IsPeerExcluded != l.excludesPeer(unit, r.address):
 			// A primary whose reconciliation waits for a lost secondary serves with ReconciledTerm 0. Each of its
 			// statuses extends witnessDeadline, so mayResume would withhold the next epoch from it for ever.
 			isServing := status.IsServing && !mutation.IsDisabled(mutation.ReconcileServingPrimary)
 			if hasRestarted := status.ReconciledTerm == 0 && !isServing; !hasRestarted || r.mayResume(unit) {
 				err := r.callWithRisingTimeout(ctx, &timeout, func(client control.Client, ctx context.Context) error {
-					return r.reconcile(ctx, client, unit, status.ProcessID)
+					return r.reconcile(ctx, client, unit, status)
 				})
 				hasReconciled, reconciledVersion = err == nil, version
 				l.logFailure(ctx, "cannot reconcile replica "+r.address.Name, err)
 			}
-		case l.findServingPrimary(unit) == r:
-			l.logFailure(ctx, "cannot admit keys", r.admitNewKeys(ctx))
 		}
 	})
 }
@@ -58,7 +61,7 @@ func (r *replica) haveHostsReported() bool {
 	return time.Now().After(r.witnessDeadline)
 }
 
-func (r *replica) reconcile(ctx context.Context, client control.Client, unit metadata.Unit, processID uint64) error {
+func (r *replica) reconcile(ctx context.Context, client control.Client, unit metadata.Unit, previous *control.Status) error {
 	l := r.link
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.Mirror.Epoch == unit.Mirror.Epoch })
 	defer cancel()
@@ -66,104 +69,72 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 	defer r.requestMutex.Unlock()
 	state := l.leader.Clone()
 	request := control.ReconcileRequest{
-		ProcessID:      processID,
+		ProcessID:      previous.ProcessID,
 		Identity:       l.getIdentity(unit, true),
 		ReceiptKey:     l.config.deriveReceiptKey(unit),
-		Admissions:     l.listAdmissions(state),
 		HighestKey:     state.HighestKey(),
 		Mirror:         getAssignment(unit, r.address),
 		DiscardsStore:  l.isDiscardDue(unit, r.address) && l.findServingPrimary(unit) != nil,
+		ExcludesPeer:   l.excludesPeer(unit, r.address),
 		PermitsRecords: state.GetClusterVersion() >= base.ClusterVersion7,
+	}
+	request.AdmitsOnDemand = min(state.GetClusterVersion(), previous.SupportedVersion) >= base.ClusterVersion7
+	if err := l.addAdmissions(ctx, client, state, &request); err != nil {
+		return err
 	}
 	status, err := sendReconciliation(ctx, client, request, maxRangesPerRequest)
 	if err != nil {
 		return err
 	}
 	r.recordStatus(status, time.Now())
-	r.setAdmittedKey(request.HighestKey)
 	return nil
 }
 
-// listAdmissions returns everything that the unit should accept.
-func (l *link) listAdmissions(state *metadata.State) (admissions control.Admissions) {
+// addAdmissions grants the keys that the process has admitted already, and only names the others.
+// A stock host logs in without asking the leader, so it is always admitted.
+func (l *link) addAdmissions(ctx context.Context, client control.Client, state *metadata.State, request *control.ReconcileRequest) (err error) {
+	if request.Mirror.IsSecondary { // Its keys come from the primary, and it is reconciled again when it is promoted.
+		return nil
+	}
+	var admittedKeys []base.Key
+	if request.AdmitsOnDemand {
+		if admittedKeys, err = client.ListAdmittedKeys(ctx); err != nil {
+			return err
+		}
+	}
+	admissions := &request.Admissions
 	admissions.Initiators = []control.Initiator{l.config.newServerInitiator(fenceInitiatorName), l.config.newServerInitiator(dataInitiatorName)}
 	for _, host := range state.ListHosts() {
-		if login := l.GetHostLogin(host); login.Name != "" && !host.Removed {
+		if !host.Stock || host.Removed {
+			continue
+		}
+		if login := l.GetHostLogin(host); login.Name != "" {
 			admissions.Initiators = append(admissions.Initiators, login)
 		}
 	}
-	for _, client := range state.ListKeyHolders() {
-		if _, isAdmitted := l.addGrant(&admissions, state, client); !isAdmitted || !client.Stock {
-			continue
-		}
-		var extents []base.Extent
-		for _, layout := range state.ListKeyLayouts(client.Key) {
-			extents = append(extents, state.ListWritableExtents(layout, base.WholeFile())...)
-		}
-		admissions.WritableRanges = append(admissions.WritableRanges, control.KeyRanges{Key: client.Key, Ranges: groupByUnit(extents)[l.id]})
-	}
-	return admissions
-}
-
-// addGrant adds the key of client to admissions, if its host can log in, and returns that login.
-func (m *Manager) addGrant(admissions *control.Admissions, state *metadata.State, client metadata.Client) (login control.Initiator, isAdded bool) {
-	host, _ := state.GetHost(client.Host)
-	if login = m.GetHostLogin(host); login.Name != "" {
-		admissions.Grants = append(admissions.Grants, control.Grant{Key: client.Key, InitiatorName: login.Name, IsStock: client.Stock})
-	}
-	return login, login.Name != ""
-}
-
-// admitNewKeys admits, in one request, the keys issued since the last one.
-func (r *replica) admitNewKeys(ctx context.Context) error {
-	r.requestMutex.Lock()
-	defer r.requestMutex.Unlock()
-	var admissions control.Admissions
-	admittedKey, highestKey := r.getAdmittedKey(), base.Key(0)
-	r.link.leader.View(func(state *metadata.State) {
-		highestKey = state.HighestKey()
-		for key := admittedKey + 1; key <= highestKey; key++ {
-			if client, isLive := state.FindKeyHolder(key); isLive {
-				if login, isAdded := r.link.addGrant(&admissions, state, client); isAdded {
-					admissions.Initiators = append(admissions.Initiators, login)
-				}
+	for holder := range state.ScanKeyHolders() {
+		if _, isAdmitted := slices.BinarySearch(admittedKeys, holder.Key); request.AdmitsOnDemand && !isAdmitted && !holder.Stock {
+			request.OtherKeys = append(request.OtherKeys, holder.Key)
+		} else if l.addGrant(admissions, state, holder) && holder.Stock {
+			var extents []base.Extent
+			for _, layout := range state.ListKeyLayouts(holder.Key) {
+				extents = append(extents, state.ListWritableExtents(layout, base.WholeFile())...)
 			}
+			admissions.WritableRanges = append(admissions.WritableRanges, control.KeyRanges{Key: holder.Key, Ranges: groupByUnit(extents)[l.id]})
 		}
-	})
-	if highestKey == admittedKey {
-		return nil
 	}
-	if err := r.client.Admit(ctx, admissions); err != nil {
-		return err
-	}
-	r.setAdmittedKey(highestKey)
 	return nil
 }
 
-func (r *replica) getAdmittedKey() base.Key {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.admittedKey
-}
-
-func (r *replica) setAdmittedKey(key base.Key) {
-	r.mutex.Lock()
-	r.admittedKey = key
-	r.mutex.Unlock()
-	r.link.leader.NotifyChange()
-}
-
-// acceptsKey reports whether the unit answers the leader and lets key register.
-func (l *link) acceptsKey(unit metadata.Unit, key base.Key) bool {
-	primary := l.findServingPrimary(unit)
-	return l.fenceSession.Load() != nil && (unit.ThirdParty || primary != nil && primary.getAdmittedKey() >= key)
-}
-
-// WaitForAdmission returns a unit once it answers the leader and lets key register.
-func (m *Manager) WaitForAdmission(ctx context.Context, id base.UnitID, key base.Key) (metadata.Unit, error) {
-	return m.waitForLink(ctx, id, func(l *link, unit metadata.Unit) bool {
-		return l.acceptsKey(unit, key) && (!unit.ThirdParty || l.hasLiveSession(ctx))
-	})
+// addGrant adds the key and the login of client to admissions, if its host can log in.
+func (m *Manager) addGrant(admissions *control.Admissions, state *metadata.State, client metadata.Client) (isAdded bool) {
+	host, _ := state.GetHost(client.Host)
+	login := m.GetHostLogin(host)
+	if login.Name != "" {
+		admissions.Initiators = append(admissions.Initiators, login)
+		admissions.Grants = append(admissions.Grants, control.Grant{Key: client.Key, InitiatorName: login.Name, IsStock: client.Stock})
+	}
+	return login.Name != ""
 }
 
 // AdmitRanges lets the stock client with key write the storage of extents (safety rule 14).
@@ -185,7 +156,7 @@ func (m *Manager) sendRanges(key base.Key, extents []base.Extent, send func(cont
 	for id, ranges := range groupByUnit(extents) {
 		_, err := m.waitForLink(ctx, id, func(l *link, unit metadata.Unit) bool {
 			primary := l.findServingPrimary(unit)
-			if primary == nil || primary.getAdmittedKey() < key {
+			if primary == nil {
 				return false
 			}
 			primary.requestMutex.Lock()

@@ -127,7 +127,7 @@ func (c Config) listsUnit(unit metadata.Unit) bool {
 
 func (m *Manager) setArchiveSelection(candidate archiveCandidate, isSelected bool) {
 	if previous := candidate.status.isSelected.Swap(&isSelected); previous == nil || *previous != isSelected {
-		m.leader.NotifyChange()
+		m.leader.ScopeToUnit(candidate.ID).NotifyChange()
 	}
 }
 
@@ -137,6 +137,7 @@ type archiveCandidate struct {
 	status *archiveStatus
 	// isReachable reports that the unit has a data session, and isStalled that its writer has made no progress for a while.
 	isReachable, isStalled bool
+	domains                []string // The failure domains of its replicas.
 }
 
 func (m *Manager) listArchiveCandidates() (candidates []archiveCandidate) {
@@ -152,7 +153,7 @@ func (m *Manager) listArchiveCandidates() (candidates []archiveCandidate) {
 		case hasAreas && unit.Archive.IsMember, !hasAreas && status.getWaitDuration() > archiveRetryInterval:
 			status.waitTime.Store(nil)
 		}
-		candidates = append(candidates, archiveCandidate{unit, status, l.dataSession.Load() != nil, status.isStalled()})
+		candidates = append(candidates, archiveCandidate{unit, status, l.dataSession.Load() != nil, status.isStalled(), m.listFailureDomains(unit)})
 	}
 	return candidates
 }
@@ -163,11 +164,11 @@ func selectArchiveUnits(candidates []archiveCandidate) (ids []base.UnitID) {
 		return !c.isReachable && !c.Archive.HasAreas() || c.Archive.AdditionIndex != 0
 	})
 	holders := slices.DeleteFunc(slices.Clone(candidates), func(c archiveCandidate) bool { return !c.Archive.HasAreas() })
-	var usedMachines []string
+	var usedDomains []string
 	holderCount, memberCount := len(holders), 0
 	for len(ids) < archiveMemberCount && len(remaining) > 0 {
 		best := slices.MaxFunc(remaining, func(a, b archiveCandidate) int {
-			return slices.Compare(a.getRank(usedMachines), b.getRank(usedMachines))
+			return slices.Compare(a.getRank(usedDomains), b.getRank(usedDomains))
 		})
 		remaining = slices.DeleteFunc(remaining, func(c archiveCandidate) bool { return c.ID == best.ID })
 		if !best.Archive.HasAreas() {
@@ -178,7 +179,7 @@ func selectArchiveUnits(candidates []archiveCandidate) (ids []base.UnitID) {
 		if best.Archive.IsMember && !best.isStalled {
 			memberCount++
 		}
-		ids, usedMachines = append(ids, best.ID), append(usedMachines, listMachines(best.Unit)...)
+		ids, usedDomains = append(ids, best.ID), append(usedDomains, best.domains...)
 	}
 	for _, holder := range holders {
 		// A holder that never became a member has nothing to keep, and gives its turn to another unit.
@@ -191,9 +192,9 @@ func selectArchiveUnits(candidates []archiveCandidate) (ids []base.UnitID) {
 }
 
 // getRank prefers, in order: a unit that works, one that stays, another failure domain, one of the cluster's own units, a mirrored one, and no change.
-func (c archiveCandidate) getRank(usedMachines []string) (rank []int) {
-	sharesMachine := slices.ContainsFunc(listMachines(c.Unit), func(machine string) bool { return slices.Contains(usedMachines, machine) })
-	for _, isPreferred := range [...]bool{!c.isStalled, !c.Draining, !sharesMachine, !c.ThirdParty, len(c.Replicas) > 1, c.Archive.IsMember, c.Archive.HasAreas()} {
+func (c archiveCandidate) getRank(usedDomains []string) (rank []int) {
+	sharesDomain := slices.ContainsFunc(c.domains, func(domain string) bool { return slices.Contains(usedDomains, domain) })
+	for _, isPreferred := range [...]bool{!c.isStalled, !c.Draining, !sharesDomain, !c.ThirdParty, len(c.Replicas) > 1, c.Archive.IsMember, c.Archive.HasAreas()} {
 		if isPreferred {
 			rank = append(rank, 1)
 		} else {
@@ -203,13 +204,18 @@ func (c archiveCandidate) getRank(usedMachines []string) (rank []int) {
 	return rank
 }
 
-// listMachines returns the failure domains of unit.
-func listMachines(unit metadata.Unit) (machines []string) {
-	for _, replica := range unit.Replicas {
-		host, _, _ := net.SplitHostPort(replica.Portal)
-		machines = append(machines, host)
-	}
-	return machines
+// listFailureDomains returns the declared domain of each replica of unit, or else its address.
+func (m *Manager) listFailureDomains(unit metadata.Unit) (domains []string) {
+	m.leader.View(func(state *metadata.State) {
+		for _, replica := range unit.Replicas {
+			domain, _, _ := net.SplitHostPort(replica.Portal)
+			if machine, isDeclared := state.FindReplicaMachine(replica.Name); isDeclared && !unit.ThirdParty {
+				domain = state.GetHealing().GetFailureDomain(machine)
+			}
+			domains = append(domains, domain)
+		}
+	})
+	return domains
 }
 
 // dropStalledMembers lets the zeroing continue without a member that another has overtaken. It also

@@ -10,15 +10,15 @@ import (
 	"github.com/fencefs/fencefs/internal/server/reuselog"
 )
 
-// newCandidate takes a machine's name, and any of: member, holder, stalled, unreachable, draining and external.
+// newCandidate takes a failure domain, and any of: member, holder, stalled, unreachable, draining and external.
 func newCandidate(id base.UnitID, description string) archiveCandidate {
 	words := strings.Fields(description)
 	has := func(word string) bool { return slices.Contains(words, word) }
-	unit := metadata.Unit{ID: id, Draining: has("draining"), Replicas: []metadata.Replica{{Portal: words[0] + ":3260"}}}
+	unit := metadata.Unit{ID: id, Draining: has("draining")}
 	if unit.ThirdParty, unit.Archive.IsMember = has("external"), has("member"); has("member") || has("holder") {
 		unit.Archive.Areas[0] = []base.DeviceRange{{End: base.BlockSize}}
 	}
-	return archiveCandidate{Unit: unit, isReachable: !has("unreachable"), isStalled: has("stalled")}
+	return archiveCandidate{Unit: unit, isReachable: !has("unreachable"), isStalled: has("stalled"), domains: words[:1]}
 }
 
 func TestSelectArchiveUnits(t *testing.T) {

@@ -19,7 +19,7 @@ var ErrArchiveRejects = errors.New("no unit can store the metadata archive")
 
 // WaitUnlessRejected is Wait that fails with ErrArchiveRejects once every unit with an archive has rejected a write after startTime, or is silent.
 func (r ArchiveRequest) WaitUnlessRejected(ctx context.Context, startTime time.Time) error {
-	return r.waitUnless(ctx, func() bool { return r.manager.isArchiveRejected(startTime) })
+	return r.waitUnless(ctx, func() bool { return r.manager.archive.hasRejection.Load() && r.manager.isArchiveRejected(startTime) })
 }
 
 func (m *Manager) isArchiveRejected(startTime time.Time) (isRejected bool) {

@@ -35,6 +35,8 @@ type archiveTracker struct {
 	snapshotSize atomic.Uint64
 	// isAhead is set for the rest of the term once a unit has shown the metadata to be old.
 	isAhead atomic.Bool
+	// hasRejection is set for the rest of the term once a unit has rejected a write. Until then no waiting reply lists the units.
+	hasRejection atomic.Bool
 }
 
 // indexWatch is an index that only rises. The zero value is ready.
@@ -109,7 +111,7 @@ func (r ArchiveRequest) Wait(ctx context.Context) error {
 func (r ArchiveRequest) waitUnless(ctx context.Context, isRejected func() bool) error {
 	for m := r.manager; m != nil && !mutation.IsDisabled(mutation.WaitForArchive); {
 		archivedIndex, changed := m.archive.archived.watchIndex()
-		if archivedIndex >= r.index && !m.archive.isAhead.Load() || len(m.listUnits()) == 0 {
+		if archivedIndex >= r.index && !m.archive.isAhead.Load() || m.countUnits().Total == 0 {
 			break
 		}
 		if !m.archive.isAhead.Load() && isRejected() {
@@ -129,6 +131,39 @@ func (r ArchiveRequest) WaitBriefly(ctx context.Context) {
 		defer cancel()
 		_ = r.Wait(ctx) // The writers continue after a timeout.
 	}
+}
+
+// secondCopyTimeout lets other units replace the silent members.
+const secondCopyTimeout = 3 * archiveStallTimeout
+
+// WaitForSecondCopy returns once two units have the position, so that no single old disk hides it from a restore (safety rule 13).
+// It gives up if no second unit can store the archive, or after secondCopyTimeout.
+func (r ArchiveRequest) WaitForSecondCopy(ctx context.Context) error {
+	for m, startTime := r.manager, time.Now(); m != nil && time.Since(startTime) < secondCopyTimeout; {
+		var changed <-chan struct{}
+		copyCount, candidateCount := 0, 0
+		for _, unit := range m.listUnits() {
+			l, found := m.links.find(unit.ID)
+			if !found {
+				continue
+			}
+			switch index, raised := l.archiveStatus.archived.watchIndex(); {
+			case index >= r.index:
+				copyCount++
+			case l.dataSession.Load() != nil && !l.archiveStatus.isStalled():
+				if candidateCount++; unit.Archive.IsMember {
+					changed = raised
+				}
+			}
+		}
+		if copyCount >= 2 || copyCount+candidateCount < 2 {
+			break
+		}
+		if err := m.waitForChange(ctx, changed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForChange returns once changed is closed, or after pollInterval.

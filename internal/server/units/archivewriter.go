@@ -45,6 +45,7 @@ func (l *link) keepArchive(ctx context.Context) {
 			err = w.run(ctx)
 		}
 		if err != nil {
+			l.archive.hasRejection.CompareAndSwap(false, scsi.IsRejection(err))
 			status.recordFailure(err)
 			l.logFailure(ctx, "cannot write the archive", err)
 			wait.Sleep(ctx, pollInterval)

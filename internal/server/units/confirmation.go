@@ -20,21 +20,23 @@ const unanimityTimeout = 5 * time.Millisecond
 // the storage of units (safety rule 15): every server has confirmed the log, or a majority has and each
 // unit has its mark, and the witnesses too. While all servers keep up, the Raft round of the request is enough.
 func (m *Manager) ConfirmUnits(ctx context.Context, start metastore.ReadMark, ids []base.UnitID) error {
-	return m.waitForConfirmation(ctx, start, witnessSwaps{Manager: m, subjectIDs: ids, mayStamp: true, isMarkRequired: true})
+	return m.waitForConfirmation(ctx, start, ids, m.replyWitnesses)
 }
 
-func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadMark, witnesses witnessSwaps) error {
+func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadMark, ids []base.UnitID, witnesses *witnessQueue) error {
 	err := m.leader.ConfirmRead(start)
 	committed := m.leader.GetCommittedMark()
 	if err != nil || committed.Hash == 0 { // A cluster of version 1 has only Raft's own proof.
 		return err
 	}
 	var pending []pendingSwap
-	for _, id := range witnesses.subjectIDs {
+	for _, id := range ids {
 		pending = append(pending, pendingSwap{id: id})
 	}
 	var timeout <-chan time.Time
-	isOverdue, isCounted, mayAskUnits := false, false, false
+	var round *batch[[]base.UnitID]
+	var roundDone <-chan struct{}
+	isOverdue, isCounted, hasWitnesses := false, false, false
 	defer func() {
 		if isCounted {
 			m.witnessWaiterCount.Add(-1)
@@ -43,15 +45,18 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 	for {
 		pending = slices.DeleteFunc(pending, m.isSettled)
 		agreement, changed := m.leader.WatchAgreement(start.Round, committed.Index)
-		// It stays set, because only witnesses.request removes a completed swap from the select below.
-		mayAskUnits = mayAskUnits || isOverdue || agreement >= replication.AgreementDegraded
 		switch {
 		case agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap),
-			len(pending) == 0 && agreement != replication.AgreementNone && mayAskUnits && witnesses.isSettled():
+			len(pending) == 0 && agreement != replication.AgreementNone && hasWitnesses:
 			return nil
-		case mayAskUnits:
-			m.requestSwaps(pending)
-			witnesses.request()
+		case round != nil || isOverdue || agreement >= replication.AgreementDegraded:
+			if m.requestSwaps(pending); round == nil {
+				round = witnesses.enqueue(ids)
+				roundDone = round.done
+			}
+		}
+		if agreement == replication.AgreementDegraded {
+			changed = nil // Each response of the other follower would wake every reply. The timeout notices the silent one's return.
 		}
 		if timeout == nil {
 			timeout = time.After(unanimityTimeout)
@@ -63,8 +68,8 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		select {
 		case <-changed:
 		case <-completion:
-		case <-witnesses.getCompletion(0):
-		case <-witnesses.getCompletion(1):
+		case <-roundDone:
+			hasWitnesses, roundDone = round.err == nil, nil // It fails only at the end of the term.
 		case <-timeout:
 			if isOverdue && !isCounted && (len(pending) == 0 || !m.maySwap()) {
 				isCounted = true
@@ -153,7 +158,7 @@ func (m *Manager) withConfirmation(ctx context.Context, operation Operation) Ope
 func (m *Manager) confirmSession(ctx context.Context, id base.UnitID, session *initiator.Session) error {
 	ctx, cancel := cancelWithSession(ctx, session)
 	defer cancel(nil)
-	return m.waitForConfirmation(ctx, m.leader.BeginRead(), witnessSwaps{Manager: m, subjectIDs: []base.UnitID{id}})
+	return m.waitForConfirmation(ctx, m.leader.BeginRead(), []base.UnitID{id}, m.sessionWitnesses)
 }
 
 // cancelWithSession returns a context that also ends with session.

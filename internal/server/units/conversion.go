@@ -86,7 +86,7 @@ func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isRead
 	case primaryStatus.Conversion.VerifiedEpoch != unit.Mirror.Epoch:
 		return "verifying both replicas", primary.client.VerifyPair(ctx, primaryStatus.ProcessID)
 	default:
-		return "emptying replica " + unit.Replicas[index].Name, l.excludeReplica(unit, statuses, index)
+		return "emptying replica " + unit.Replicas[index].Name, l.excludeForConversion(unit, index)
 	}
 }
 
@@ -136,21 +136,13 @@ func hasArchiveMoved(unit metadata.Unit, candidates []archiveCandidate) bool {
 	return !unit.Archive.HasAreas() || len(others) < archiveMemberCount && !isMissingMember
 }
 
-// excludeReplica begins an epoch without the replica at index, if that would also follow its orderly stop.
-func (l *link) excludeReplica(unit metadata.Unit, statuses [metadata.MaxReplicasPerUnit]*control.Status, index int) error {
-	if next, isKnown := l.planMirror(unit); !isKnown || next != unit.Mirror {
-		return nil
-	}
-	stopping, remainingIndex := *statuses[index], 1-index
-	stopping.IsStopping, statuses[index] = true, &stopping
-	next := control.PlanReplicaSet(unit.Mirror, l.getIdentity(unit, false), statuses)
-	if next != unit.Mirror.BeginEpoch(remainingIndex) || !l.mayBeOnlyCopy(unit, remainingIndex, statuses[remainingIndex]) {
-		return nil
-	}
-	if err := l.trustWitnessedPrimary(unit, remainingIndex); err != nil {
+// excludeForConversion is ExcludeReplica for a replica that must then empty its store.
+func (l *link) excludeForConversion(unit metadata.Unit, index int) error {
+	next, isAllowed, err := l.planExclusion(unit, index)
+	if !isAllowed {
 		return err
 	}
 	l.conversion.discardSet.Store(&next)
-	_, err := metastore.Propose(l.leader, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name})
+	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name})
 	return err
 }

@@ -31,26 +31,44 @@ func (c Config) deriveKey(purpose string) []byte {
 
 // qualifyPurpose makes a derived key differ between histories, so that a login to a
 // foreign unit fails, and so does its receipt. An upgrade changes no key.
-func (c Config) qualifyPurpose(purpose string) string {
-	if c.GetHistory == nil {
+func qualifyPurpose(purpose string, signingID base.HistoryID) string {
+	if signingID == base.NoHistoryID {
 		return purpose
 	}
-	if history := c.GetHistory(); !history.Includes(base.NoHistoryID) {
-		return fmt.Sprintf("%s in history %v", purpose, history.ID)
+	return fmt.Sprintf("%s in history %v", purpose, signingID)
+}
+
+func (c Config) getSigningID() base.HistoryID {
+	if c.GetHistory == nil {
+		return base.NoHistoryID
 	}
-	return purpose
+	return c.GetHistory().GetSigningID()
 }
 
 func (c Config) deriveSecret(role, name string, generation uint64, isStock bool) string {
 	purpose := fmt.Sprintf("chap %s %q %d", role, name, generation)
 	if !isStock { // An operator has stored a stock host's secret on that host.
-		purpose = c.qualifyPurpose(purpose)
+		purpose = qualifyPurpose(purpose, c.getSigningID())
 	}
 	return hex.EncodeToString(c.deriveKey(purpose))
 }
 
 func (c Config) deriveReceiptKey(unit metadata.Unit) control.ReceiptKey {
-	return control.ReceiptKey(c.deriveKey(c.qualifyPurpose(fmt.Sprintf("flush receipt %x", unit.Designator))))
+	return c.deriveHistoryReceiptKey(unit, c.getSigningID())
+}
+
+func (c Config) deriveHistoryReceiptKey(unit metadata.Unit, signingID base.HistoryID) control.ReceiptKey {
+	return control.ReceiptKey(c.deriveKey(qualifyPurpose(fmt.Sprintf("flush receipt %x", unit.Designator), signingID)))
+}
+
+// renewReceipt signs receipt for this history if unit has issued it in one whose witnesses a restore has inherited. It returns any other unchanged.
+func (c Config) renewReceipt(unit metadata.Unit, receipt base.FlushReceipt) base.FlushReceipt {
+	for _, signingID := range unit.Witnesses.Histories {
+		if c.deriveHistoryReceiptKey(unit, signingID).NewSigner().IsAuthentic(receipt) {
+			return c.deriveReceiptKey(unit).NewSigner().SignCounter(receipt.Counter)
+		}
+	}
+	return receipt
 }
 
 func (c Config) newServerInitiator(name string) control.Initiator {

@@ -90,15 +90,3 @@ func (r *replica) callWithRisingTimeout(ctx context.Context, timeout *time.Durat
 	}
 	return err
 }
-
-// ListDiskWarnings returns a sentence for each replica with a slow or full disk.
-func (m *Manager) ListDiskWarnings() (warnings []string) {
-	for _, unit := range m.listUnits() {
-		for _, address := range unit.Replicas {
-			if status := m.GetReplicaStatus(unit.ID, address.Name); status != nil && status.DiskWarning != "" {
-				warnings = append(warnings, fmt.Sprintf("replica %s: %s", address.Name, status.DiskWarning))
-			}
-		}
-	}
-	return warnings
-}

@@ -9,7 +9,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 )
 
 // RunFileWrite is RunWrite for a durable change of a file's data. No host is a witness of that on a third-party
@@ -34,7 +36,7 @@ func (m *Manager) RunFileWrite(operation Operation) error {
 }
 
 // stampWrites covers the writes that session has flushed. Concurrent calls share a stamp.
-// A full target that rejects the stamp passes, since it must keep accepting the writes that free its space.
+// A full target must keep accepting the writes that free its space, so if it rejects the stamp, the log records that instead.
 func (l *link) stampWrites(ctx context.Context, session *initiator.Session) error {
 	earlierCount := l.startedStampCount.Load()
 	ctx, cancel := cancelWithSession(ctx, session)
@@ -48,7 +50,12 @@ func (l *link) stampWrites(ctx context.Context, session *initiator.Session) erro
 	}
 	if scsi.IsRejection(err) {
 		l.logFailure(ctx, "cannot advance the stamp", err)
-		return nil
+		if l.leader.GetClusterVersion() < base.ClusterVersion7 {
+			return nil
+		}
+		if _, err = metastore.Propose(l.leader, metadata.RecordUnstampedWrite{Unit: l.id}); err == nil { // A restart before that entry has ended session.
+			err = session.ExecuteRetrying(ctx, &initiator.Command{CDB: scsi.NewTestUnitReady()})
+		}
 	}
 	return cmp.Or(session.Err(), err) // The stamp of a later session may be on another disk.
 }

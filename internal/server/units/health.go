@@ -14,18 +14,22 @@ import (
 
 // superviseUnit logs what the leader observes of the unit: mirror changes, data loss and silence.
 func (l *link) superviseUnit(ctx context.Context) {
-	reachableTime := time.Now()
+	reachableTime, hasHadSession := time.Now(), false
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+		// Logins to hundreds of units can outlast DownTimeout. While others succeed, this unit may not have had its turn.
+		if contactTime := l.firstContactTime.Load(); !hasHadSession && l.fenceSession.Load() != nil {
+			hasHadSession = true
+			l.firstContactTime.Store(new(time.Now()))
+		} else if !hasHadSession && contactTime != nil && contactTime.After(reachableTime) {
+			reachableTime = *contactTime
+		}
 		// A session alone proves nothing: a unit whose disk hangs answers pings, but no preempt.
 		if requestTime := l.fenceRequestTime.Load(); requestTime != nil {
 			reachableTime = *requestTime
 		} else if l.fenceSession.Load() != nil {
 			reachableTime = time.Now()
 		}
-		if unit.Status == metadata.UnitInService && time.Since(reachableTime) > l.config.SuspendTimeout {
-			_, err := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: fmt.Sprintf("silent for %v", l.config.SuspendTimeout)})
-			l.logFailure(ctx, "cannot suspend the unit", err)
-		}
+		l.suspendIfSilent(ctx, unit, reachableTime)
 		if !unit.ThirdParty {
 			l.replicas.update(ctx, unit.Replicas, l.newReplica)
 			l.logFailure(ctx, "cannot record the unit's state", l.recordReplicaChanges(unit))
@@ -40,7 +44,7 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 		if err = l.trustWitnessedPrimary(unit, next.PrimaryIndex); err != nil {
 			return err
 		}
-		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: describeMirrorChange(unit, next)}
+		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: l.explainMirrorChange(unit, next)}
 		_, err = metastore.Propose(l.leader, command)
 		l.setPortalPending(false)
 		return err
@@ -75,6 +79,9 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 		l.setPortalPending(false) // A login waits for the secondary.
 	}
 	next = chooseMirrorState(unit, l.getIdentity(unit, false), statuses, l.isPortalSilent())
+	if next == unit.Mirror {
+		next = l.planSlowDiskSwitchover(unit, statuses)
+	}
 	if next.IsRedundant() || !unit.Mirror.IsRedundant() {
 		return next, true
 	}

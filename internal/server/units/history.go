@@ -17,6 +17,10 @@ func belongsTo(status control.Status, history base.History) bool {
 // explainRefusal returns why a process cannot be a replica of the unit targetName in history, or "".
 func explainRefusal(status control.Status, targetName string, history base.History) string {
 	switch {
+	case status.LacksMarker:
+		return "its disk has no marker file, so it is new or not mounted"
+	case status.TargetName == "":
+		return "it is an empty slot"
 	case status.TargetName != targetName:
 		return fmt.Sprintf("it serves target %q, not %q", status.TargetName, targetName)
 	case status.SupportedVersion < base.MinClusterVersion:

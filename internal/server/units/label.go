@@ -67,7 +67,7 @@ func (l *link) readLabel(volume archive.Volume, unit metadata.Unit) (archive.Lab
 		return archive.Label{Zeroing: unit.Archive.Zeroing}, nil
 	}
 	if err == nil && l.labelSession.Load() != session {
-		if err = l.checkLabel(volume, label); err == nil {
+		if err = l.checkLabel(volume, unit, label); err == nil {
 			l.labelSession.Store(session)
 		}
 	}
@@ -76,13 +76,19 @@ func (l *link) readLabel(volume archive.Volume, unit metadata.Unit) (archive.Lab
 
 // checkLabel fails if the metadata lacks a command that the unit has seen. It
 // trusts no area of the state, since old metadata may not know the unit's archive.
-func (l *link) checkLabel(volume archive.Volume, label archive.Label) error {
+func (l *link) checkLabel(volume archive.Volume, unit metadata.Unit, label archive.Label) error {
 	positions := []base.ArchivePosition{{Index: label.Zeroing.StartedIndex, Hash: label.ZeroingHash}}
-	if log := label.Log; log.History == l.leader.GetHistory().ID {
+	log := label.Log
+	isOwnLog := log.History == l.leader.GetHistory().ID
+	if isOwnLog || unit.Witnesses.UnreadIndex != 0 {
 		if err := volume.FindEnd(&log); err != nil && scsi.GetSense(err).Key != scsi.MediumError {
 			return err
 		}
+	}
+	if isOwnLog {
 		positions = append(positions, log.End.Position)
+	} else if index := log.End.Position.Index; unit.Witnesses.IsUnread(index, l.leader.GetArchive()) {
+		return l.stopForOldMetadata(fmt.Errorf("the restore used another disk of the unit, without command %d", index))
 	}
 	for _, position := range positions {
 		if _, err := l.leader.FindCommand(position); errors.Is(err, metastore.ErrCommandUnknown) && position.Hash != 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/archive"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/reusewriter"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
@@ -21,6 +22,8 @@ import (
 // link is the leader's connection to one logical unit.
 type link struct {
 	*Manager
+	// leader is scoped to the unit. A wait that depends on other units needs Manager.leader.
+	leader     *metastore.Leader
 	id         base.UnitID
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
@@ -76,7 +79,7 @@ type link struct {
 func (m *Manager) newLink(id base.UnitID) *link {
 	unit, _, _ := m.getUnit(id)
 	l := &link{
-		Manager: m, id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
+		Manager: m, leader: m.leader.ScopeToUnit(id), id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
 		swaps:         newSwapQueue(),
 		slotLock:      semaphore.NewWeighted(1),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
@@ -117,8 +120,8 @@ func (l *link) runSteps(ctx context.Context, step func(unit metadata.Unit, isRea
 // cancelUnless returns a context that ends once isCurrent rejects the unit's record.
 func (l *link) cancelUnless(ctx context.Context, isCurrent func(metadata.Unit) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	go l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		if !isCurrent(unit) {
+	go l.leader.RunOnChange(ctx, requestTimeout, func() { // The changes of its replicas wake it.
+		if unit, _, err := l.getUnit(l.id); err == nil && !isCurrent(unit) {
 			cancel()
 		}
 	})

@@ -8,6 +8,7 @@
 package units
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -45,8 +46,10 @@ type Config struct {
 	Secret []byte
 	// GetHistory returns the history that the units must belong to. NewManager sets it. Nil stands for the zero History.
 	GetHistory func() base.History
-	// SuspendTimeout is the silence after which a unit is logged out of service (safety rule 4).
+	// SuspendTimeout is the silence after which a unit that is not down is logged out of service (safety rule 4).
 	SuspendTimeout time.Duration
+	// DownTimeout replaces SuspendTimeout for a unit of which no replica serves. The default is failureTimeout.
+	DownTimeout time.Duration
 	// WitnessTime is how long the hosts take to report the flush counters that they have seen.
 	WitnessTime time.Duration
 	Logger      *slog.Logger
@@ -64,6 +67,8 @@ type Manager struct {
 	Jobs *jobs.Queue
 	// ReuseLogs does nothing once the archive is active.
 	ReuseLogs *reusewriter.Cluster
+	// Replacer is set before Run, or nil.
+	Replacer Replacer
 
 	config Config
 	leader *metastore.Leader
@@ -71,19 +76,26 @@ type Manager struct {
 	hostsVersion  atomic.Uint64
 	hasStockHosts atomic.Bool
 	links         workerSet[base.UnitID, *link]
+	// firstContactTime is when a unit last got its first session of the term, or nil.
+	firstContactTime atomic.Pointer[time.Time]
 	// initialIndex is the committed index at the start of the term.
 	initialIndex  uint64
 	isLogVerified atomic.Bool // See maySwap.
 	// witnessWaiterCount counts the replies that have waited for witnesses for over pollInterval.
 	witnessWaiterCount atomic.Int32
 	archive            archiveTracker
-	heartbeats         heartbeatTimes
+	confirmations      confirmationQueue
+	// replyWitnesses serves the replies, and sessionWitnesses the leader's own I/O.
+	replyWitnesses, sessionWitnesses *witnessQueue
+	heartbeats                       heartbeatTimes
 }
 
 // NewManager returns the manager for the term of leader.
 func NewManager(config Config, leader *metastore.Leader) *Manager {
-	config.GetHistory = leader.GetHistory
+	config.GetHistory, config.DownTimeout = leader.GetHistory, cmp.Or(config.DownTimeout, failureTimeout)
 	m := &Manager{Jobs: jobs.NewQueue(config.Logger), config: config, leader: leader, initialIndex: leader.GetCommittedMark().Index}
+	m.confirmations.wake = make(chan struct{}, 1)
+	m.replyWitnesses, m.sessionWitnesses = newBatchQueue[[]base.UnitID](), newBatchQueue[[]base.UnitID]()
 	m.ReuseLogs = reusewriter.NewCluster(leader, reuseUnits{m})
 	return m
 }
@@ -94,6 +106,9 @@ func (m *Manager) Run(ctx context.Context) {
 	defer m.Jobs.Close()
 	go m.ReuseLogs.AgeBackups(ctx)
 	go m.superviseArchive(ctx)
+	go m.logConfirmations(ctx)
+	go m.replyWitnesses.run(ctx, witnessSwaps{Manager: m, mayStamp: true, isMarkRequired: true}.runRound)
+	go m.sessionWitnesses.run(ctx, witnessSwaps{Manager: m}.runRound)
 	var hosts []metadata.Host
 	flushRecorder := rate.Sometimes{Interval: flushRecordInterval}
 	m.leader.RunOnChange(ctx, pollInterval, func() {
@@ -112,6 +127,11 @@ func (m *Manager) Run(ctx context.Context) {
 	})
 }
 
+func (m *Manager) countUnits() (counts metadata.UnitCounts) {
+	m.leader.View(func(state *metadata.State) { counts = state.CountUnits() })
+	return counts
+}
+
 func (m *Manager) listUnits() (units []metadata.Unit) {
 	m.leader.View(func(state *metadata.State) { units = state.ListUnits() })
 	return units
@@ -128,7 +148,7 @@ func (m *Manager) getUnit(id base.UnitID) (unit metadata.Unit, isReady bool, err
 
 // waitForLink waits until isDone accepts the link of a unit. It fails if the unit is removed or quarantined.
 func (m *Manager) waitForLink(ctx context.Context, id base.UnitID, isDone func(l *link, unit metadata.Unit) bool) (unit metadata.Unit, err error) {
-	if waitErr := m.leader.WaitUntil(ctx, pollInterval, func() bool {
+	if waitErr := m.leader.ScopeToUnit(id).WaitUntil(ctx, pollInterval, func() bool {
 		var isReady bool
 		if unit, isReady, err = m.getUnit(id); unit.Status == metadata.UnitQuarantined {
 			err = fmt.Errorf("%w: %s: %s", metadata.ErrQuarantined, unit.Name, unit.Reason)

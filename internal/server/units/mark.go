@@ -173,7 +173,8 @@ func (l *link) swapMark(ctx context.Context, client control.Client, expected bas
 // selectNextMark returns the committed mark, once the unit's window contains it and the log retains it. The unit holds no mark before expected.
 func (l *link) selectNextMark(ctx context.Context, expected base.Mark) (base.Mark, error) {
 	for { // A snapshot before a new window may have dropped the hash of next.
-		next, window := l.leader.GetCommittedMark(), l.leader.ListMarkWindows()[l.id]
+		unit, _, _ := l.getUnit(l.id)
+		next, window := l.leader.GetCommittedMark(), unit.MarkWindow
 		if next.Index <= window.Last {
 			return next, l.leader.RetainMark(ctx, next)
 		}

@@ -26,6 +26,8 @@ type replica struct {
 	requestMutex sync.Mutex
 	// pollRequests makes a poll precede the next tick, and a plan follow it.
 	pollRequests chan struct{}
+	disk         diskMonitor
+	admissions   *batchQueue[base.Key]
 
 	mutex sync.Mutex
 	observation
@@ -34,8 +36,7 @@ type replica struct {
 	refusedDialTime time.Time
 	// witnessDeadline is when the hosts have reported what they last saw of the process.
 	witnessDeadline time.Time
-	admittedKey     base.Key // The process knows every key up to this one.
-	refusal         string   // Why the latest answer was ignored, if it was.
+	refusal         string // Why the latest answer was ignored, if it was.
 	// syncRequestTime is when the pending disk check was requested, or zero. syncTime is when the last one passed.
 	syncRequestTime, syncTime time.Time
 }
@@ -58,6 +59,7 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 	return &replica{
 		link: l, address: address, client: l.config.NewControlClient(l.leader.Term(), address),
 		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime), pollRequests: make(chan struct{}, 1),
+		admissions: newBatchQueue[base.Key](),
 	}
 }
 
@@ -65,6 +67,7 @@ func (r *replica) run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.keepConfigured(ctx) })
 	group.Go(func() { r.runDiskChecks(ctx) })
+	group.Go(func() { r.admissions.run(ctx, r.admitKeys) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for r.pollStatus(ctx); ctx.Err() == nil; {
@@ -107,6 +110,7 @@ func (r *replica) pollStatus(ctx context.Context) {
 	if slices.Index(unit.Replicas, r.address) == unit.Mirror.PrimaryIndex {
 		r.link.compareWitnesses(status, identity)
 	}
+	r.observeDisk(unit, status)
 	r.recordStatus(status, requestTime)
 }
 

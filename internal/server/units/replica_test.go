@@ -35,7 +35,8 @@ func TestCounterOfAnotherDesignatorIsNotRecorded(t *testing.T) {
 	spec := metadata.UnitSpec{Name: "unit", Size: 1 << 30, Designator: designator[:]}
 	unit, err := metadata.Execute(state, metadata.Header{}, metadata.AddUnit{UnitSpec: spec, Replicas: []metadata.Replica{{Name: "a"}}})
 	require.NoError(t, err)
-	r := &replica{link: &link{Manager: &Manager{leader: metastore.NewLeader(metastore.NewStore(state), nil)}, id: unit.ID}}
+	leader := metastore.NewLeader(metastore.NewStore(state), nil)
+	r := &replica{link: &link{Manager: &Manager{leader: leader}, leader: leader, id: unit.ID}}
 	r.recordStatus(control.Status{Designator: designator, FlushCounter: 5}, time.Now())
 	r.recordStatus(control.Status{Designator: control.Designator{2}, FlushCounter: 9}, time.Now())
 	if counter := r.link.getIdentity(unit, false).MinimumFlushCounter; counter != 5 {

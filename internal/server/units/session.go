@@ -3,7 +3,6 @@ package units
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -218,27 +217,6 @@ func (m *Manager) IsReachable(id base.UnitID) bool {
 	return found && l.fenceSession.Load() != nil
 }
 
-// awaitsPreempt reports whether key had layouts, and a unit in service has yet to preempt it.
-func (m *Manager) awaitsPreempt(key base.Key) bool {
-	var pendingUnits []base.UnitID
-	m.leader.View(func(state *metadata.State) {
-		if pending, _ := state.FindFence(key); pending.LayoutCount > 0 {
-			pendingUnits = slices.DeleteFunc(slices.Clone(pending.PendingUnits), func(id base.UnitID) bool {
-				unit, _ := state.GetUnit(id)
-				return unit.Status != metadata.UnitInService
-			})
-		}
-	})
-	return slices.ContainsFunc(pendingUnits, func(id base.UnitID) bool {
-		l, found := m.links.find(id)
-		if !found {
-			return true
-		}
-		preemptedKeys := l.preemptedKeys.Load()
-		return preemptedKeys == nil || !slices.Contains(*preemptedKeys, key)
-	})
-}
-
 // fenceDevice implements fence.Device.
 type fenceDevice struct {
 	*initiator.Session
@@ -264,37 +242,28 @@ type fenceLog struct {
 	session *initiator.Session
 }
 
-func (l fenceLog) WaitForOtherUnits(ctx context.Context, keys []base.Key) error {
+func (l fenceLog) Confirm(ctx context.Context, command metadata.ConfirmFence) error {
 	l.link.fenceRequestTime.Store(nil)
-	l.link.preemptedKeys.Store(&keys)
-	l.NotifyChange()
-	deadline := time.Now().Add(l.link.config.SuspendTimeout)
-	return l.WaitUntil(ctx, pollInterval, func() bool {
-		return time.Now().After(deadline) || !slices.ContainsFunc(keys, l.link.awaitsPreempt)
-	})
+	command.FlushCounter = l.getFlushCounter()
+	if err := l.link.recordFinalStamps(ctx, l.session, command.Keys); err != nil {
+		return err
+	}
+	return l.link.confirmFence(ctx, command)
 }
 
-func (l fenceLog) Propose(_ context.Context, command metadata.Command[metadata.None]) error {
+func (l fenceLog) Activate(_ context.Context, command metadata.ActivateUnit) error {
 	l.link.fenceRequestTime.Store(nil)
-	_, err := metastore.Propose(l.Leader, l.addFlushCounter(command))
+	command.FlushCounter = l.getFlushCounter()
+	_, err := metastore.Propose(l.Leader, command)
 	return err
 }
 
-// addFlushCounter gives a confirmation the counter of the unit's last response, which followed the preempts.
-func (l fenceLog) addFlushCounter(command metadata.Command[metadata.None]) metadata.Command[metadata.None] {
+// getFlushCounter returns the counter of the unit's last response, which followed the preempts, if the log takes it.
+func (l fenceLog) getFlushCounter() base.FlushCounter {
 	if unit, _, _ := l.link.getUnit(l.link.id); unit.ThirdParty || l.GetClusterVersion() < base.ClusterVersion7 {
-		return command
+		return 0
 	}
-	switch confirmation := command.(type) {
-	case metadata.ConfirmFence:
-		confirmation.FlushCounter = l.session.FlushReceipt().Counter
-		return confirmation
-	case metadata.ActivateUnit:
-		confirmation.FlushCounter = l.session.FlushReceipt().Counter
-		return confirmation
-	default:
-		return command
-	}
+	return l.session.FlushReceipt().Counter
 }
 
 // OpenFenceSession logs in to unit as the leader of term does for its fences.

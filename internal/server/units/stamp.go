@@ -9,24 +9,13 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/reuselog"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
-// keepStamp advances the stamp of a third-party unit every flushRecordInterval, and at once after the end of a write layout.
+// keepStamp advances the stamp of a third-party unit every flushRecordInterval.
 func (l *link) keepStamp(ctx context.Context) {
-	var attemptedCount uint64
-	isDue := func() bool {
-		unit, _, _ := l.getUnit(l.id)
-		return unit.Target.EndedLayoutCount != attemptedCount && l.canStamp()
-	}
-	for ctx.Err() == nil {
-		interval, cancel := context.WithTimeout(ctx, flushRecordInterval)
-		_ = l.leader.WaitUntil(interval, flushRecordInterval, isDue) // The timeout is the usual end.
-		cancel()
-		unit, _, _ := l.getUnit(l.id)
-		if ctx.Err() == nil && l.canStamp() {
-			attemptedCount = unit.Target.EndedLayoutCount
-			l.attemptStamp(ctx)
-		}
+	for wait.Sleep(ctx, flushRecordInterval) {
+		l.attemptStamp(ctx)
 	}
 }
 
@@ -70,7 +59,7 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 			return err
 		}
 	}
-	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, EndedLayoutCount: unit.Target.EndedLayoutCount}
+	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, UnstampedCount: unit.Target.UnstampedCount}
 	block := reuselog.EncodeStamp(unit, stamp)
 	reuselog.AddMark(block, unit, l.leader.GetHistory().ID, mark)
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
@@ -98,9 +87,6 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 		l.swaps.verifiedMark.Store(&mark)
 		if _, err = metastore.Propose(l.leader, command); err == nil {
 			l.loggedStampNumber = number
-		}
-		if len(unit.Target.UnstampedLayouts) > 0 {
-			l.leader.NotifyChange() // See WaitForStamps.
 		}
 	}
 	return err

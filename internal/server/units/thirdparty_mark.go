@@ -2,7 +2,6 @@ package units
 
 import (
 	"context"
-	"slices"
 
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -16,8 +15,7 @@ import (
 
 // usesThirdPartyMarks reports whether all third-party units take marks.
 func (m *Manager) usesThirdPartyMarks() bool {
-	return m.leader.GetCommittedMark().Hash != 0 &&
-		!slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return !unit.ThirdParty })
+	return m.leader.GetCommittedMark().Hash != 0 && m.countUnits().Own == 0
 }
 
 // stampsMarks stays true once the unit has a mark, because a log from before the addition of another unit asks only this one.

@@ -55,11 +55,7 @@ func (l *link) rejectDisk(ctx context.Context, cause error) {
 	if errors.Is(cause, reuselog.ErrWrongDisk) {
 		l.isDiskTrusted.Store(false)
 	}
-	for _, session := range []*initiator.Session{l.fenceSession.Load(), l.dataSession.Load()} {
-		if session != nil {
-			session.Close()
-		}
-	}
+	l.closeSessions()
 	if unit, _, _ := l.getUnit(l.id); unit.Status == metadata.UnitInService {
 		_, err := metastore.Propose(l.leader, metadata.SuspendUnit{Unit: l.id, Reason: cause.Error()})
 		l.logFailure(ctx, "cannot suspend the unit", err)
@@ -68,6 +64,14 @@ func (l *link) rejectDisk(ctx context.Context, cause error) {
 		if err := l.endHostSessions(ctx); err != nil {
 			l.hasEndedHostSessions.Store(false)
 			l.logFailure(ctx, "cannot end the sessions to the wrong disk", err)
+		}
+	}
+}
+
+func (l *link) closeSessions() {
+	for _, session := range []*initiator.Session{l.fenceSession.Load(), l.dataSession.Load()} {
+		if session != nil {
+			session.Close()
 		}
 	}
 }

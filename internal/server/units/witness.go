@@ -38,11 +38,12 @@ func (l *link) raiseFlushCounter(counter base.FlushCounter) {
 
 // RecordWitness notes a host's flush receipt, if it is authentic. A low one
 // counts too, because an old disk that has served has skipped past it.
-func (m *Manager) RecordWitness(id base.UnitID, receipt base.FlushReceipt) {
+func (m *Manager) RecordWitness(host string, id base.UnitID, receipt base.FlushReceipt) {
 	l, found := m.links.find(id)
 	if !found {
 		return
 	}
+	l.recordStampWitness(host, receipt)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isSkipped := l.skippedCounters.Contains(receipt.Counter)

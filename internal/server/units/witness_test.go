@@ -15,9 +15,9 @@ func TestOnlyAuthenticReceiptsRaiseTheExpectedCounter(t *testing.T) {
 	m.links.workers = map[base.UnitID]runningWorker[*link]{1: {worker: l}}
 
 	authentic := m.config.deriveReceiptKey(unit).NewSigner().SignCounter(7)
-	m.RecordWitness(1, base.FlushReceipt{Counter: 9, Signature: authentic.Signature})
-	m.RecordWitness(1, m.config.deriveReceiptKey(other).NewSigner().SignCounter(8))
-	m.RecordWitness(1, authentic)
+	m.RecordWitness("host", 1, base.FlushReceipt{Counter: 9, Signature: authentic.Signature})
+	m.RecordWitness("host", 1, m.config.deriveReceiptKey(other).NewSigner().SignCounter(8))
+	m.RecordWitness("host", 1, authentic)
 	if counter := l.getIdentity(unit, true).MinimumFlushCounter; counter != authentic.Counter {
 		t.Errorf("minimum flush counter = %d, expected %d", counter, authentic.Counter)
 	}
@@ -29,7 +29,7 @@ func TestReceiptInAGapCountsBesideAHigherOne(t *testing.T) {
 	m.links.workers = map[base.UnitID]runningWorker[*link]{1: {worker: l}}
 	l.compareWitnesses(control.Status{IsServing: true, FlushCounter: 101, SkippedCounters: control.CounterGaps{{After: 5, Last: 100}}}, control.Identity{})
 	for _, counter := range []base.FlushCounter{101, 6, 5} {
-		m.RecordWitness(1, signer.SignCounter(counter))
+		m.RecordWitness("host", 1, signer.SignCounter(counter))
 	}
 	if counter := l.getIdentity(metadata.Unit{}, true).SuspectFlushCounter; counter != 6 {
 		t.Errorf("suspect flush counter = %d, expected 6", counter)

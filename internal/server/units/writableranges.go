@@ -14,9 +14,6 @@ const maxRangesPerRequest = 1 << 19
 // sendReconciliation sends request, and the writable ranges beyond the first maxCount in
 // further messages. Until those arrive, the unit refuses only the writes that need them.
 func sendReconciliation(ctx context.Context, client control.Client, request control.ReconcileRequest, maxCount int) (control.Status, error) {
-	if request.Mirror.IsSecondary {
-		request.Admissions.WritableRanges = nil // It is reconciled again when it is promoted.
-	}
 	batches := splitWritableRanges(request.Admissions.WritableRanges, maxCount)
 	request.Admissions.WritableRanges = batches[0]
 	status, err := client.Reconcile(ctx, request)

@@ -2,6 +2,7 @@ package units
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,9 +53,22 @@ func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.Flus
 			command.EndedKey = endedKey
 		}
 	})
-	for _, unit := range m.listUnits() {
-		receipt := receipts[unit.ID]
-		m.RecordWitness(unit.ID, receipt)
+	for _, id := range slices.Sorted(maps.Keys(receipts)) {
+		receipt := receipts[id]
+		unit, _, err := m.getUnit(id)
+		if err != nil {
+			continue
+		}
+		if unit.ThirdParty {
+			if stamp, isAuthentic := m.config.decodeStamp(unit, host, receipt); isAuthentic && unit.Target.RaiseCounter(stamp) {
+				command.Stamps = append(command.Stamps, stamp)
+			}
+			continue
+		}
+		if endedKey != 0 { // A client's first call after a restore has one.
+			receipt = m.config.renewReceipt(unit, receipt)
+		}
+		m.RecordWitness(host, unit.ID, receipt)
 		switch {
 		case receipt.Counter <= unit.FlushCounter || !m.config.deriveReceiptKey(unit).NewSigner().IsAuthentic(receipt):
 		case unit.HasUnverifiedReplicaSet(): // The counter may be of an epoch that the log lacks, whose stale replica would then look reverted.
@@ -63,28 +77,42 @@ func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.Flus
 			command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: receipt.Counter})
 		}
 	}
-	if command.EndedKey != 0 || len(command.Counters) > 0 {
+	if command.EndedKey != 0 || len(command.Counters)+len(command.Stamps) > 0 {
 		_, err = metastore.Propose(m.leader, command)
 	}
 	return err
 }
 
+// EndWitnessWait precedes each key of client, and so follows the RecordReceipts of a client that has any from before a restore.
+func (m *Manager) EndWitnessWait(client metadata.Client) (err error) {
+	var isAwaited bool
+	if m.leader.View(func(state *metadata.State) { isAwaited = state.IsRestoredWitness(client) }); isAwaited {
+		_, err = metastore.Propose(m.leader, metadata.RecordReceipts{RestoredWitness: client.ID})
+	}
+	return err
+}
+
 // listAwaitedHosts returns the sorted hosts whose receipts the replica needs before it may serve unit.
-func (r *replica) listAwaitedHosts(unit metadata.Unit) (hosts []string) {
-	l := r.link
+func (r *replica) listAwaitedHosts(unit metadata.Unit) []string {
 	latest, _ := r.observe()
 	if unit.Mirror.IsRedundant() || r.address != unit.GetPrimary() || !isUnproven(unit, latest.status) {
 		return nil
 	}
+	return r.link.listSilentWitnesses(unit, latest.restartTime)
+}
+
+// listSilentWitnesses returns the sorted hosts that may have a later receipt of unit than the log, and have not presented it since startTime.
+func (l *link) listSilentWitnesses(unit metadata.Unit, startTime time.Time) (hosts []string) {
 	var layouts []metadata.Layout
-	l.leader.View(func(state *metadata.State) { layouts = state.ListWitnessLayouts(unit.ID) })
+	l.leader.View(func(state *metadata.State) {
+		layouts, hosts = state.ListWitnessLayouts(unit.ID), state.ListRestoredWitnesses(unit)
+	})
 	for _, layout := range layouts {
-		if !l.heartbeats.hasReportedSince(layout.Client, latest.restartTime) {
+		if !l.heartbeats.hasReportedSince(layout.Client, startTime) {
 			hosts = append(hosts, layout.Host)
 		}
 	}
-	slices.Sort(hosts)
-	return slices.Compact(hosts)
+	return sortNames(hosts)
 }
 
 // isUnproven reports whether status is that of an untrusted process whose machine has neither served nor
@@ -105,10 +133,10 @@ func (l *link) trustWitnessedPrimary(unit metadata.Unit, primaryIndex int) (err 
 	return err
 }
 
-// ListAwaitedHosts returns the sorted hosts for whose flush receipts or saved writes unit waits.
+// ListAwaitedHosts returns the sorted hosts for whose flush receipts unit waits.
 func (m *Manager) ListAwaitedHosts(unit metadata.Unit) []string {
-	if l, w := m.findTargetWait(unit.ID); w != nil {
-		hosts, _ := l.listTargetWriters(w)
+	if w := m.findTargetWait(unit.ID); w != nil {
+		hosts, _ := w.listHosts()
 		return hosts
 	}
 	if r, found := m.findPrimary(unit); found && r.haveHostsReported() {

@@ -3,10 +3,13 @@
 //
 // Plain SPC-4 lets any nexus register any key, so a host that was preempted, or
 // that paused before it registered, can return and write. Here a host key moves
-// one way only: unknown, then live, then retired. Only the initiator that a
+// one way only: unknown, then live or dormant, then retired. Only the initiator that a
 // live key was admitted for can register it, and only the newest leader can
 // reserve, release, clear or preempt. Because retirement is final, a delayed or
 // repeated message from a leader can never revive a key.
+//
+// A key is dormant while its host does not use the unit. It cannot register until
+// the leader admits it, and a preempt retires it like any other.
 package admission
 
 import (
@@ -48,7 +51,9 @@ type State struct {
 	Term base.Term `json:"term"`
 	// Live holds the host keys that may be registered.
 	Live map[base.Key]Grant `json:"live"`
-	// Every key up to Watermark that is not in Live is retired.
+	// Dormant holds the sorted keys up to Watermark that may still be admitted. It is empty before cluster version 7.
+	Dormant []base.Key `json:"dormant,omitempty"`
+	// Every other key up to Watermark is retired.
 	Watermark base.Key `json:"watermark"`
 	// Retired holds the retired keys above Watermark.
 	Retired []base.Key `json:"retired"`
@@ -56,7 +61,7 @@ type State struct {
 
 // Clone returns an independent copy of s.
 func (s *State) Clone() State {
-	return State{s.Reservations.Clone(), s.Term, maps.Clone(s.Live), s.Watermark, slices.Clone(s.Retired)}
+	return State{s.Reservations.Clone(), s.Term, maps.Clone(s.Live), slices.Clone(s.Dormant), s.Watermark, slices.Clone(s.Retired)}
 }
 
 // GetHighestKey returns the highest host key that is live or retired.
@@ -73,35 +78,76 @@ func (s *State) ObserveTerm(term base.Term) error {
 	return nil
 }
 
+// IsRetired reports whether a host key can never register.
+func (s *State) IsRetired(key base.Key) bool {
+	if key > s.Watermark {
+		return slices.Contains(s.Retired, key)
+	}
+	_, isLive := s.Live[key]
+	_, isDormant := slices.BinarySearch(s.Dormant, key)
+	return !isLive && !isDormant
+}
+
 // Admit makes the keys of grants live, except those already retired.
 func (s *State) Admit(grants []Grant) {
 	if s.Live == nil {
 		s.Live = make(map[base.Key]Grant)
 	}
 	for _, grant := range grants {
-		if grant.Key > s.Watermark && !slices.Contains(s.Retired, grant.Key) {
+		if !s.IsRetired(grant.Key) {
 			s.Live[grant.Key] = grant
+			s.removeDormantKey(grant.Key)
 		}
 	}
 }
 
-// Reconcile admits grants, which lists every live key up to highestKey, and
-// retires and unregisters all other keys up to highestKey.
-func (s *State) Reconcile(grants []Grant, highestKey base.Key) reservation.Effects {
+// Reconcile admits grants, and retires and unregisters every key up to highestKey that is in
+// neither grants nor the sorted otherKeys. Those of otherKeys that are not live become dormant.
+func (s *State) Reconcile(grants []Grant, otherKeys []base.Key, highestKey base.Key) reservation.Effects {
 	s.Admit(grants)
 	if mutation.IsDisabled(mutation.RetirePreemptedKey) {
 		return reservation.Effects{}
 	}
-	isListed := make(map[base.Key]bool, len(grants))
+	isGranted := make(map[base.Key]bool, len(grants))
 	for _, grant := range grants {
-		isListed[grant.Key] = true
+		isGranted[grant.Key] = true
 	}
-	isRetired := func(key base.Key) bool { return key <= highestKey && !isListed[key] }
+	isDead := func(key base.Key) bool {
+		_, isListed := slices.BinarySearch(otherKeys, key)
+		return key <= highestKey && !isListed && !isGranted[key]
+	}
 
-	maps.DeleteFunc(s.Live, func(key base.Key, _ Grant) bool { return isRetired(key) })
+	maps.DeleteFunc(s.Live, func(key base.Key, _ Grant) bool { return isDead(key) })
+	s.Dormant = slices.DeleteFunc(s.Dormant, isDead)
+	for _, key := range otherKeys {
+		if _, isLive := s.Live[key]; !isLive && s.Watermark < key && key <= highestKey && !s.IsRetired(key) {
+			s.Dormant = append(s.Dormant, key)
+		}
+	}
 	s.Watermark = max(s.Watermark, highestKey)
 	s.advanceWatermark()
-	return s.Reservations.Revoke(func(r reservation.Registration) bool { return isRetired(r.Key) })
+	return s.Reservations.Revoke(func(r reservation.Registration) bool { return isDead(r.Key) })
+}
+
+// ReleaseKey makes a live key dormant, unless it is registered. A stock client may register again without asking the leader.
+func (s *State) ReleaseKey(key base.Key) {
+	if grant, isLive := s.Live[key]; !isLive || grant.IsStock || s.isRegistered(key) {
+		return
+	}
+	delete(s.Live, key)
+	if index, _ := slices.BinarySearch(s.Dormant, key); key <= s.Watermark {
+		s.Dormant = slices.Insert(s.Dormant, index, key)
+	}
+}
+
+func (s *State) isRegistered(key base.Key) bool {
+	return slices.ContainsFunc(s.Reservations.Registrations, func(r reservation.Registration) bool { return r.Key == key })
+}
+
+func (s *State) removeDormantKey(key base.Key) {
+	if index, isDormant := slices.BinarySearch(s.Dormant, key); isDormant {
+		s.Dormant = slices.Delete(s.Dormant, index, index+1)
+	}
 }
 
 // Apply runs a PERSISTENT RESERVE OUT command; isServer says whether its sender
@@ -158,7 +204,11 @@ func (s *State) retireKey(key base.Key) {
 	if _, isLeaderKey := key.LeaderTerm(); isLeaderKey || mutation.IsDisabled(mutation.RetirePreemptedKey) {
 		return // The key of an older leader is retired by Term.
 	}
+	if mutation.IsDisabled(mutation.RetireUnregisteredKey) && !s.isRegistered(key) {
+		return
+	}
 	delete(s.Live, key)
+	s.removeDormantKey(key)
 	if key > s.Watermark && !slices.Contains(s.Retired, key) {
 		s.Retired = append(s.Retired, key)
 	}

@@ -36,12 +36,26 @@ func TestDelayedMessagesNeitherReviveNorRetireAKey(t *testing.T) {
 				live = slices.Delete(live, index, index+1)
 			}
 			grants, watermark := slices.Clone(live), highestKey
-			messages = append(messages, func() { state.Admit(grants) }, func() { state.Reconcile(grants, watermark) })
+			var demanded []Grant
+			var otherKeys []base.Key
+			for _, grant := range grants {
+				if random.IntN(2) == 0 {
+					demanded = append(demanded, grant)
+				} else {
+					otherKeys = append(otherKeys, grant.Key)
+				}
+			}
+			messages = append(messages,
+				func() { state.Admit(demanded) }, func() { state.Reconcile(demanded, otherKeys, watermark) },
+				func() { state.ReleaseKey(base.Key(random.Uint64N(uint64(watermark) + 1))) })
 			messages[random.IntN(len(messages))]()
 
 			informed := state.Clone()
-			informed.Admit(live)
 			for key := base.Key(1); key <= highestKey; key++ {
+				if _, isAdmitted := informed.Live[key]; !isAdmitted && registerKey(&informed, key, false) {
+					t.Fatalf("seed %d: key %v has registered without an admission", seed, key)
+				}
+				informed.Admit([]Grant{{Key: key, InitiatorName: key.String()}}) // For a dead key, this is a delayed message.
 				isLive := slices.ContainsFunc(live, func(grant Grant) bool { return grant.Key == key })
 				if registerKey(&informed, key, false) != isLive {
 					t.Fatalf("seed %d: key %v has isLive = %t, but its registration had the opposite result", seed, key, isLive)
@@ -94,5 +108,17 @@ func TestRetiredKeysDoNotAccumulate(t *testing.T) {
 	}
 	if len(state.Retired) > 0 || len(state.Live) != 1 || !registerKey(state, 1, false) {
 		t.Errorf("retired keys are %v and live keys %v, expected none and key 1", state.Retired, state.Live)
+	}
+}
+
+func TestOnlyAnUnregisteredNativeKeyIsReleased(t *testing.T) {
+	state := &State{Term: 1}
+	state.Reconcile([]Grant{{1, base.Key(1).String(), false}, {2, base.Key(2).String(), true}, {3, base.Key(3).String(), false}}, []base.Key{4}, 4)
+	registerKey(state, 3, false)
+	for key := range base.Key(5) {
+		state.ReleaseKey(key)
+	}
+	if expected := []base.Key{1, 4}; !slices.Equal(state.Dormant, expected) || len(state.Live) != 2 {
+		t.Errorf("dormant keys are %v and live keys %v, expected %v and keys 2 and 3", state.Dormant, state.Live, expected)
 	}
 }

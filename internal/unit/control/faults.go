@@ -47,6 +47,8 @@ type Faults struct {
 	IsDiskFull bool `json:"is_disk_full"`
 	// DiskLatency is added to each read, each group of flushes and each save of the state.
 	DiskLatency time.Duration `json:"disk_latency_ns"`
+	// AreStateSavesHeld blocks each save of the state, and no access to the store.
+	AreStateSavesHeld bool `json:"are_state_saves_held"`
 }
 
 // HungDiskLatency is the Faults.DiskLatency of a disk that completes no access until its fault is cleared.

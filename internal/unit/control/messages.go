@@ -54,9 +54,15 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
-	// Engine is that of the store. Releases up to 0.3.0 do not report it.
+	// AvailableBytes is the free space of the store's file system. Releases up to 0.3.0 do not report it, nor Engine.
+	AvailableBytes uint64 `json:"available_bytes,omitempty"`
+	// ReleasableBytes is the part of AllocatedBytes that the ring's log gives back as the file system fills.
+	ReleasableBytes uint64 `json:"releasable_bytes,omitempty"`
+	// Engine is that of the store.
 	Engine     string           `json:"engine,omitempty"`
 	Conversion ConversionStatus `json:"conversion,omitzero"`
+	// LacksMarker reports that disk_directory has no marker file, so the disk is new or not mounted. The process then stores nothing.
+	LacksMarker bool `json:"lacks_marker,omitempty"`
 	// AssignedDesignator is that of the unit whose secondary a leader last made it, so that unit may overwrite it.
 	AssignedDesignator Designator `json:"assigned_designator,omitzero"`
 	// History is that of the leaders that the unit obeys. It means nothing while NewestTerm is 0.
@@ -174,14 +180,19 @@ type ReconcileRequest struct {
 	// initiator that is no longer listed are closed.
 	Admissions Admissions `json:"admissions"`
 	// HighestKey is the highest host key issued when Admissions was read. Every
-	// key up to it without a grant is preempted and retired.
+	// key up to it that has no grant and is not in OtherKeys is preempted and retired.
 	HighestKey base.Key `json:"highest_key"`
+	// OtherKeys are the sorted live keys without a grant, which a later AdmitRequest may admit. It needs AdmitsOnDemand.
+	OtherKeys      []base.Key `json:"other_keys,omitempty"`
+	AdmitsOnDemand bool       `json:"admits_on_demand,omitempty"`
 	// Mirror is the zero value for a unit that was never mirrored.
 	Mirror MirrorAssignment `json:"mirror"`
 	// DiscardsStore makes a secondary that is not in sync start again with an empty ring, unless it has that engine.
 	DiscardsStore bool `json:"discards_store,omitempty"`
 	// PermitsRecords lets a primary offer record replication to its secondary.
 	PermitsRecords bool `json:"permits_records,omitempty"`
+	// ExcludesPeer keeps a primary from waiting for a secondary that is not in sync, and thus keeps that out of sync.
+	ExcludesPeer bool `json:"excludes_peer,omitempty"`
 }
 
 // AdmitRequest adds to the admissions of a reconciled unit.

@@ -1,6 +1,10 @@
 package control
 
-import "github.com/fencefs/fencefs/internal/base"
+import (
+	"time"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // Epoch is that of a base.ReplicaSet.
 type Epoch = base.Epoch
@@ -64,6 +68,24 @@ type MirrorStatus struct {
 	SendsRecords bool `json:"sends_records,omitempty"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
 	CopiedBytes uint64 `json:"copied_bytes"`
+	// UncopiedBlockEpoch is the latest epoch in which this replica, as the primary, could neither
+	// read nor repair a block that its peer needed. It is durable before the peer is synchronized.
+	UncopiedBlockEpoch Epoch `json:"uncopied_block_epoch,omitempty"`
+	// IsPeerExcluded is the latest ReconcileRequest.ExcludesPeer.
+	IsPeerExcluded bool `json:"is_peer_excluded,omitempty"`
+	// DiskFlushes samples the flushes of the replica's own store.
+	DiskFlushes FlushTimes `json:"disk_flushes,omitzero"`
+	// PeerFlushes has a primary's waits for its secondary: the link in both directions, and the secondary's disk.
+	PeerFlushes FlushTimes `json:"peer_flushes,omitzero"`
+}
+
+// FlushTimes counts timed flushes since the process started.
+type FlushTimes struct {
+	// Count flushes have completed, in the time Total.
+	Count uint64        `json:"count"`
+	Total time.Duration `json:"total_ns"`
+	// Pending is the age of the timed flush in progress, or 0.
+	Pending time.Duration `json:"pending_ns,omitempty"`
 }
 
 // GetAssignment returns the role in set of replicas[index], given one or two replicas.

@@ -232,13 +232,17 @@ func (e *engine) FindZeros(extent base.DeviceRange, checkAbort AbortCheck) (runs
 	if err := e.prepareCommand(extent); err != nil {
 		return nil, err
 	}
-	addZeros := func(pages []page, part base.DeviceRange) error {
+	addZeros := func(loadPages func() ([]page, error), part base.DeviceRange) error {
 		for !part.IsEmpty() {
 			allocation, err := e.device.AllocationStatus(part)
 			if err != nil {
 				return err
 			}
 			if !allocation.IsAllocated {
+				pages, err := loadPages()
+				if err != nil {
+					return err
+				}
 				runs = appendMatches(runs, base.NewRange(part.Start, allocation.Length), func(index int) bool {
 					return !slices.ContainsFunc(pages, func(p page) bool { return p.block.getEntry(index).getKind() == entryPool })
 				})
@@ -248,13 +252,10 @@ func (e *engine) FindZeros(extent base.DeviceRange, checkAbort AbortCheck) (runs
 		return nil
 	}
 	if e.getPhase() == phaseUnformatted {
-		err = addZeros(nil, extent)
+		err = addZeros(func() ([]page, error) { return nil, nil }, extent)
 	} else {
 		err = e.visitRegions([]base.DeviceRange{extent}, checkAbort, func(r lockedRegion, part base.DeviceRange) error {
-			if err := r.loadAllPages(); err != nil {
-				return err
-			}
-			return addZeros(r.pages, part)
+			return addZeros(func() ([]page, error) { return r.pages, r.loadAllPages() }, part)
 		})
 	}
 	if err != nil {

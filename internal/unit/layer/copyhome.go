@@ -18,9 +18,26 @@ type regionVersion struct {
 
 func (r lockedRegion) getVersion() regionVersion { return regionVersion{r.region, r.changeCount} }
 
-// CopyHome implements rule P3. It copies every region, flushes once without holding a lock, and then updates the pages.
-// A region that was written in between is copied again and flushed under its lock.
 func (e *engine) CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error {
+	return e.copyBlocks(handle, ranges, checkAbort, func(_ lockedRegion, part base.DeviceRange) []base.DeviceRange { return []base.DeviceRange{part} })
+}
+
+func (e *engine) CopyChanges(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error {
+	return e.copyBlocks(handle, ranges, checkAbort, func(r lockedRegion, part base.DeviceRange) []base.DeviceRange {
+		p := r.findPage(r.tree, handle)
+		if p == nil {
+			return nil
+		}
+		return appendMatches(nil, part, func(index int) bool { return p.block.getEntry(index).getKind() != entryHome })
+	})
+}
+
+// runSelector returns the runs of part that a layer is to own at home. The page through which it reads them is loaded.
+type runSelector func(r lockedRegion, part base.DeviceRange) []base.DeviceRange
+
+// copyBlocks implements rule P3. It copies every region, flushes once without holding a lock, and then updates the pages.
+// A region that was written in between is copied again and flushed under its lock.
+func (e *engine) copyBlocks(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck, selectRuns runSelector) error {
 	if err := e.prepareCommand(ranges...); err != nil {
 		return err
 	}
@@ -48,12 +65,12 @@ func (e *engine) CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, ch
 		var versions []regionVersion
 		err := e.visitRegions(ranges, checkAbort, func(r lockedRegion, part base.DeviceRange) error {
 			err := r.writeHome(handle, part, buffer)
-			if err == nil {
+			if err == nil && len(selectRuns(r, part)) > 0 {
 				copiedParts, versions = append(copiedParts, part), append(versions, r.getVersion())
 			}
 			return postponeSpaceError(err)
 		})
-		if err == nil {
+		if err == nil && len(copiedParts) > 0 {
 			err = e.flushHome()
 		}
 		if err != nil {
@@ -66,7 +83,7 @@ func (e *engine) CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, ch
 				}
 			}
 			if versions = versions[1:]; err == nil {
-				err = r.pointHome(handle, part)
+				err = r.pointHome(handle, part, selectRuns)
 			}
 			return postponeSpaceError(err)
 		})
@@ -125,15 +142,20 @@ func (r lockedRegion) writeHome(handle base.LayerHandle, part base.DeviceRange, 
 	return nil
 }
 
-// pointHome makes a layer own part at home, and frees its pool blocks.
-func (r lockedRegion) pointHome(handle base.LayerHandle, part base.DeviceRange) error {
+// pointHome makes a layer own the selected runs of part at home, and frees their pool blocks.
+func (r lockedRegion) pointHome(handle base.LayerHandle, part base.DeviceRange, selectRuns runSelector) error {
 	if err := r.tree.checkHandle(handle); err != nil {
 		return err
 	}
 	s, err := r.loadSubtree(handle)
-	end, step := getEntryIndex(part.End-1)+1, getMaxRunLength(1+len(s.descendants))
-	for first := getEntryIndex(part.Start); first < end && err == nil; first += step {
-		err = r.replaceEntries(s, first, min(step, end-first), entryHome|entryIsOwned)
+	if err != nil {
+		return err
+	}
+	for _, run := range selectRuns(r, part) {
+		end, step := getEntryIndex(run.End-1)+1, getMaxRunLength(1+len(s.descendants))
+		for first := getEntryIndex(run.Start); first < end && err == nil; first += step {
+			err = r.replaceEntries(s, first, min(step, end-first), entryHome|entryIsOwned)
+		}
 	}
 	return err
 }

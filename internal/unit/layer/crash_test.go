@@ -351,8 +351,11 @@ func (s *simulation) expectConflict(command func() error) {
 }
 
 func (s *simulation) copyHome(row base.LayerRow, ranges []base.DeviceRange) {
-	if row.Parent == base.PlainHandle {
-		s.runAsLeader(func(volume layer.Volume) error { return volume.CopyHome(row.Handle, ranges, s.writeBetweenRegions) })
+	if copyBlocks := layer.Volume.CopyChanges; row.Parent == base.PlainHandle {
+		if slices.Contains(s.heads, row.Handle) {
+			copyBlocks = layer.Volume.CopyHome
+		}
+		s.runAsLeader(func(volume layer.Volume) error { return copyBlocks(volume, row.Handle, ranges, s.writeBetweenRegions) })
 		return
 	}
 	s.runAsLeader(func(layer.Volume) error { return nil })

@@ -54,7 +54,7 @@ func (r *region) findOwnPage(handle base.LayerHandle) int {
 	return slices.IndexFunc(r.pages, func(p page) bool { return p.handle == handle })
 }
 
-// loadOwnPage returns a layer's page. The first call copies the nearest ancestor's, without ownership (rule P1a).
+// loadOwnPage returns a layer's page. If it has none, that is an unstored copy of the nearest ancestor's, without ownership (rule P1a).
 func (r lockedRegion) loadOwnPage(handle base.LayerHandle) (*page, error) {
 	nearest := r.findPage(r.tree, handle)
 	if err := r.loadPage(nearest); err != nil || nearest != nil && nearest.handle == handle {
@@ -66,11 +66,14 @@ func (r lockedRegion) loadOwnPage(handle base.LayerHandle) (*page, error) {
 			content[index] &^= uint64(entryIsOwned)
 		}
 	}
-	if err := r.addPage(handle, &content); err != nil {
-		return nil, err
+	var err error
+	if len(r.pages) == len(r.directory)*slotsPerBlock {
+		err = r.extendDirectory()
 	}
-	return &r.pages[len(r.pages)-1], nil
+	return &page{handle: handle, block: &metadataBlock{words: &content}}, err
 }
+
+func (p *page) isStored() bool { return p.number != 0 }
 
 func (r lockedRegion) commit() error { return r.engine.commit(&r.stripe.transaction) }
 
@@ -120,23 +123,20 @@ func (r lockedRegion) setSlot(slot int, p page) {
 	r.stripe.transaction.setWord(r.directory[slot/slotsPerBlock], directoryHeaderWords+slot%slotsPerBlock, word)
 }
 
-func (r lockedRegion) addPage(handle base.LayerHandle, content *words) error {
-	if len(r.pages) == len(r.directory)*slotsPerBlock {
-		if err := r.extendDirectory(); err != nil {
-			return err
-		}
-	}
-	block, err := r.allocateBlock(content)
+// storePage commits the transaction together with the addition of the unstored page p, or else abandons its blocks.
+func (r lockedRegion) storePage(p *page) error {
+	block, err := r.allocateBlock(p.block.words)
 	if err != nil {
+		r.engine.abandonBlocks(r.stripe.transaction.allocated...)
 		return err
 	}
-	added := page{handle, block.number, block}
+	added := page{p.handle, block.number, block}
 	r.setSlot(len(r.pages), added)
-	r.stripe.transaction.addToCount(handle, rowPageCount, 1)
+	r.stripe.transaction.addToCount(p.handle, rowPageCount, 1)
 	if err := r.commit(); err != nil {
 		return err
 	}
-	r.pages = append(r.pages, added)
+	r.pages, *p = append(r.pages, added), added
 	r.engine.cache.size.Add(blockSize)
 	return nil
 }
@@ -172,7 +172,11 @@ func (t *transaction) setEntry(p *page, index int, value entry) {
 	if previous == value {
 		return
 	}
-	t.setWord(p.block, index, uint64(value))
+	if p.isStored() {
+		t.setWord(p.block, index, uint64(value))
+	} else { // The page is written once, with its first change.
+		p.block.words[index] = uint64(value)
+	}
 	if previous.ownsPoolBlock() {
 		t.freeBlock(previous.getBlock())
 		t.addToCount(p.handle, rowBlockCount, -1)
@@ -188,14 +192,19 @@ type subtree struct {
 	descendants []*page // Each follows its ancestors.
 }
 
-// loadSubtree gives a layer a page if it has none. It allocates only if a descendant has a page, which no guest's head has.
+// loadSubtree allocates only for a new page, or if a descendant has a page, which no guest's head has.
 func (r lockedRegion) loadSubtree(handle base.LayerHandle) (s subtree, err error) {
 	root := &r.tree.nodes[handle]
 	if s.root, err = r.loadOwnPage(handle); err != nil || len(root.children) == 0 {
 		return s, err
 	}
+	if !s.root.isStored() { // updateDescendants needs its earlier entries.
+		if err := r.storePage(s.root); err != nil {
+			return s, err
+		}
+	}
 	for index := range r.pages {
-		if p := &r.pages[index]; p != s.root && root.contains(&r.tree.nodes[p.handle]) {
+		if p := &r.pages[index]; p.handle != handle && root.contains(&r.tree.nodes[p.handle]) {
 			if err := r.loadPage(p); err != nil {
 				return s, err
 			}
@@ -218,6 +227,9 @@ func (r lockedRegion) replaceEntries(s subtree, first, count int, value entry) e
 	}
 	if len(s.descendants) > 0 && r.engine.hasRule(ruleUpdateDescendants) {
 		r.updateDescendants(s, first, count, value.getTarget())
+	}
+	if !s.root.isStored() {
+		return r.storePage(s.root)
 	}
 	return r.commit()
 }

@@ -2,6 +2,7 @@ package layer_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -87,6 +88,34 @@ func TestScatteredOverwritesTakeLittleSpaceAndReturnIt(t *testing.T) {
 	require.Equal(t, f.GetStatistics().Pool.UsedBytes, 0)
 	require.Equal(t, device.countAllocatedBytes(t, areas.Pool), 0)
 	require.Equal(t, device.countAllocatedBytes(t, ranges[0]), changedCount*blockSize)
+}
+
+// Only the first layer that changes a region writes its directory twice.
+func TestLoneWriteCostsItsPageAndItsDirectory(t *testing.T) {
+	const regionCount = 100
+	f, device := newRingFixture(t, regionCount*regionSize, ring.NewSimulatedDisk(), layer.Tuning{IsSynchronous: true})
+	for index, expected := range []uint64{4, 3} {
+		head, initialBytes := base.LayerHandle(2+index), device.writtenBytes.Load()
+		f.setLayer(head, head-1, base.LayerLive)
+		for region := range uint64(regionCount) {
+			f.writeValue(head, region*regionSize/blockSize, 1)
+		}
+		require.NoError(t, f.Checkpoint())
+		require.Equal(t, (device.writtenBytes.Load()-initialBytes)/(regionCount*blockSize), expected)
+	}
+}
+
+func TestCopyChangesWritesNothingInUnchangedRegions(t *testing.T) {
+	f, device := newMemoryFixture(t, 0)
+	f.setLayer(1, 0, base.LayerLive)
+	f.writeValue(1, 5, 7)
+	f.setLayer(2, 1, base.LayerLive)
+	require.NoError(t, errors.Join(f.CopyChanges(1, wholeUnit, nil), f.Checkpoint()))
+	f.expectValue(2, 5, 7)
+	require.Equal(t, f.GetStatistics().Pool.UsedBytes, blockSize)
+	changeCount := device.changeCount
+	require.NoError(t, errors.Join(f.CopyChanges(1, wholeUnit, nil), f.WriteJournal()))
+	require.Equal(t, device.changeCount, changeCount)
 }
 
 const benchmarkGuestCount = 4

@@ -58,6 +58,8 @@ type Volume interface {
 	RemoveLayer(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
 	// CopyHome moves a layer's content of ranges to home. It refuses content that the layer inherits from the pool.
 	CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
+	// CopyChanges is CopyHome for only the blocks that the layer does not read from home. It adds no page.
+	CopyChanges(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
 	// CompareLayers returns the runs of extent that two layers read from different blocks. Either may be base.PlainHandle.
 	CompareLayers(a, b base.LayerHandle, extent base.DeviceRange, checkAbort AbortCheck) ([]base.DeviceRange, error)
 	// FindZeros returns the runs of extent that have no data at home or in any layer.
@@ -144,6 +146,8 @@ func RunCommand(volume Volume, command scsi.LayerCommand, checkAbort AbortCheck)
 		return nil, volume.RemoveLayer(command.Handle, command.Ranges, checkAbort)
 	case scsi.ActionCopyHome:
 		return nil, volume.CopyHome(command.Handle, command.Ranges, checkAbort)
+	case scsi.ActionCopyChanges:
+		return nil, volume.CopyChanges(command.Handle, command.Ranges, checkAbort)
 	case scsi.ActionGetLayers:
 		usage, rows, err := volume.GetLayers(command.Handle, scsi.MaxLayerRowCount)
 		return scsi.EncodeLayerTable(usage, rows), err

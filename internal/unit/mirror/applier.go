@@ -26,6 +26,7 @@ type applier struct {
 	receiver *records.Receiver
 	// background answers the requests that wait for the disk. In order, each would stall all writes.
 	background errgroup.Group
+	states     stateQueue
 	// damagedBlocks are reported in the reply to the next flush.
 	damagedBlocks blockSet
 	// hasCaughtUp is set at the last flush of a resynchronization, after which the primary may ignore those reports.
@@ -89,11 +90,13 @@ func (a *applier) applyMessage(message *stream.Message) error {
 	case stream.TypeHeartbeat:
 	case stream.TypeState:
 		a.hasCaughtUp = true
-		return a.volume.options.Owner.AdoptState(message.Payload)
+		a.startAdoption(message.Payload)
 	case stream.TypeFlush:
 		a.startFlush(message.ID, base.FlushCounter(message.Value))
 	case stream.TypeConfirm:
-		a.sendReply(stream.Message{ID: message.ID})
+		if !a.states.deferConfirm(message.ID) {
+			a.sendReply(stream.Message{ID: message.ID})
+		}
 	case stream.TypeCompare:
 		a.startComparison(message.ID, message.GetRange(), bytes.Clone(message.Payload))
 	case stream.TypeFetch:
@@ -224,7 +227,7 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 		a.sendReply(stream.Message{ID: id, Payload: damaged})
 	}
 	a.volume.store.RaiseFlushCounter(minimumCounter)
-	if counter, isComplete := a.volume.store.Flush(store.FlushWaiterFunc(acknowledge)); isComplete {
+	if counter, isComplete := a.volume.diskMeter.flush(a.volume.store, store.FlushWaiterFunc(acknowledge)); isComplete {
 		acknowledge(counter, nil)
 	}
 }
@@ -242,5 +245,5 @@ func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []
 func (a *applier) sendReply(reply stream.Message) {
 	reply.Type = stream.TypeReply
 	a.outbox.Enqueue(reply)
-	a.outbox.WakeSender()
+	a.outbox.SendBacklog()
 }

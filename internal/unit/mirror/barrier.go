@@ -11,6 +11,10 @@ import (
 type Barrier struct {
 	// OnComplete receives the result of a barrier that did not pass at once. It must not block.
 	OnComplete func(error)
+	// IsSendDeferred promises a call of Volume.SendBarriers, so that several barriers share one message.
+	IsSendDeferred bool
+	// IsAlone tells OnComplete that its goroutine has no other barrier to complete, and so has time for a system call.
+	IsAlone bool
 
 	volume       *Volume
 	counter      uint64       // 0 for a Confirm.
@@ -25,14 +29,14 @@ func (v *Volume) Flush(barrier *Barrier) bool {
 	// The counter is drawn before requiredLink is read, so a flush that skips the
 	// secondary has a lower counter than the first one that waits for it.
 	counter := v.drawFlushCounter()
-	barrier.volume, barrier.counter = v, counter
+	barrier.volume, barrier.counter, barrier.IsAlone = v, counter, false
 	barrier.pendingCount.Store(1)
 	if link := v.requiredLink.Load(); link != nil {
 		barrier.pendingCount.Store(2)
 		link.enqueueBarrier(barrier)
 	}
 	v.store.RaiseFlushCounter(base.FlushCounter(counter))
-	if _, isComplete := v.store.Flush(barrier); !isComplete || barrier.pendingCount.Add(-1) > 0 {
+	if _, isComplete := v.diskMeter.flush(v.store, barrier); !isComplete || barrier.pendingCount.Add(-1) > 0 {
 		return false
 	}
 	if barrier.remoteErr != nil {
@@ -62,6 +66,13 @@ func (v *Volume) Confirm(barrier *Barrier) bool {
 	return link == nil
 }
 
+// SendBarriers sends those that have IsSendDeferred. It does not block.
+func (v *Volume) SendBarriers() {
+	if link := v.requiredLink.Load(); link != nil && link.hasUnsentBarriers() {
+		link.SendBacklog()
+	}
+}
+
 // WaitFor runs Volume.Flush or Volume.Confirm to completion.
 func WaitFor(start func(*Barrier) bool) error {
 	result := make(chan error, 1)
@@ -74,15 +85,15 @@ func WaitFor(start func(*Barrier) bool) error {
 // CompleteFlush implements store.FlushWaiter.
 func (b *Barrier) CompleteFlush(_ base.FlushCounter, err error) {
 	b.localErr = err
-	b.completePart()
+	b.completePart(false)
 }
 
-func (b *Barrier) completeRemotePart(err error) {
+func (b *Barrier) completeRemotePart(err error, isAlone bool) {
 	b.remoteErr = err
-	b.completePart()
+	b.completePart(isAlone)
 }
 
-func (b *Barrier) completePart() {
+func (b *Barrier) completePart(isAlone bool) {
 	if b.pendingCount.Add(-1) > 0 {
 		return
 	}
@@ -90,5 +101,6 @@ func (b *Barrier) completePart() {
 	if err == nil {
 		b.volume.options.AcknowledgedCounter.Raise(b.counter)
 	}
+	b.IsAlone = isAlone
 	b.OnComplete(err)
 }

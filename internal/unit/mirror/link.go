@@ -13,6 +13,10 @@ import (
 // replyTimeout ends a stream whose secondary sends heartbeats but does not answer, as with a hung disk.
 const replyTimeout = 15 * time.Second
 
+// catchUpTimeout replaces replyTimeout where no host waits for the secondary. Saving a lineage takes
+// up to six syncs in a row, each of which can last 8 s before the disk counts as hung.
+const catchUpTimeout = 2 * time.Minute
+
 // maxPromptReplyDelay is below the time after which the leader blames the primary for a login that waits.
 const maxPromptReplyDelay = 600 * time.Millisecond
 
@@ -37,6 +41,8 @@ type link struct {
 	mutex        sync.Mutex
 	lastID       uint64
 	requestsByID map[uint64]request
+	// stateProgressTime is when the secondary last began to store a queued state. The timeout of a confirm barrier restarts then.
+	stateProgressTime time.Time
 	// The barriers that the next batch will carry, as one message per list.
 	flushBarriers   []*Barrier
 	confirmBarriers []*Barrier
@@ -51,7 +57,11 @@ type request struct {
 	barriers     []*Barrier
 	flushCounter uint64
 	reply        chan stream.Message
+	// isFetch marks a repair's request, for which a host can wait during a catch-up too.
+	isFetch bool
 }
+
+func (r request) isConfirmBarrier() bool { return r.flushCounter == 0 && r.reply == nil }
 
 func startLink(volume *Volume, transport stream.Transport) *link {
 	l := &link{
@@ -79,10 +89,10 @@ func startLink(volume *Volume, transport stream.Transport) *link {
 func (l *link) call(message stream.Message) (stream.Message, error) {
 	reply := make(chan stream.Message, 1)
 	l.mutex.Lock()
-	message.ID = l.addRequestLocked(request{reply: reply})
+	message.ID = l.addRequestLocked(request{reply: reply, isFetch: message.Type == stream.TypeFetch})
 	l.mutex.Unlock()
 	l.Enqueue(message)
-	l.WakeSender()
+	l.SendBacklog()
 	select {
 	case answer := <-reply:
 		return answer, nil
@@ -112,13 +122,19 @@ func (l *link) enqueueBarrier(barrier *Barrier) {
 	default:
 		l.confirmBarriers = append(l.confirmBarriers, barrier)
 	}
-	if len(l.flushBarriers)+len(l.confirmBarriers) == 1 {
-		l.WakeSender()
-	}
+	isSendDeferred := barrier.IsSendDeferred
 	l.mutex.Unlock()
 	if isResolved {
-		barrier.completeRemotePart(l.resolution)
+		barrier.completeRemotePart(l.resolution, false)
+	} else if !isSendDeferred {
+		l.SendBacklog()
 	}
+}
+
+func (l *link) hasUnsentBarriers() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.flushBarriers)+len(l.confirmBarriers) > 0
 }
 
 func (l *link) sealBatch(batch []byte) []byte {
@@ -146,13 +162,17 @@ func (l *link) receiveReplies() error {
 		l.mutex.Lock()
 		request := l.requestsByID[reply.ID] // Zero for a heartbeat.
 		delete(l.requestsByID, reply.ID)
+		if reply.Type == stream.TypeReply && reply.ID == 0 {
+			l.stateProgressTime = time.Now()
+		}
 		l.mutex.Unlock()
 
 		if request.flushCounter != 0 {
 			l.protocol.noteFlush(request.flushCounter)
+			l.volume.peerMeter.addDuration(time.Since(request.startTime))
 		}
 		for _, barrier := range request.barriers {
-			barrier.completeRemotePart(nil)
+			barrier.completeRemotePart(nil, len(request.barriers) == 1)
 		}
 		if request.reply != nil {
 			reply.Payload = bytes.Clone(reply.Payload)
@@ -161,33 +181,52 @@ func (l *link) receiveReplies() error {
 	}
 }
 
-// measureDelay returns how long the secondary has left a request unanswered, or a batch
-// unread. Of the requests, streamDelay counts only confirm barriers.
-func (l *link) measureDelay() (delay, streamDelay time.Duration) {
-	streamDelay = l.MeasureSendDelay()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, request := range l.requestsByID {
-		delay = max(delay, time.Since(request.startTime))
-		if request.flushCounter == 0 && request.reply == nil {
-			streamDelay = max(streamDelay, time.Since(request.startTime))
-		}
-	}
-	return max(delay, streamDelay), streamDelay
-}
-
-// delaysLogins accepts a nil receiver.
+// delaysLogins reports whether the secondary has left a batch unread, or a confirm barrier unanswered. It accepts a nil receiver.
 func (l *link) delaysLogins() bool {
 	if l == nil {
 		return false
 	}
-	_, streamDelay := l.measureDelay()
-	return streamDelay > maxPromptReplyDelay
+	delay := l.MeasureSendDelay()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, request := range l.requestsByID {
+		if request.isConfirmBarrier() {
+			delay = max(delay, time.Since(request.startTime))
+		}
+	}
+	return delay > maxPromptReplyDelay
+}
+
+// findExpiredTimeout returns the timeout that an unread batch or an unanswered request has exceeded, or 0.
+func (l *link) findExpiredTimeout() time.Duration {
+	hostTimeout := l.volume.options.ReplyTimeout
+	timeout := hostTimeout
+	if l.CarriesRecords && l.volume.requiredLink.Load() != l {
+		timeout = max(timeout, catchUpTimeout)
+	}
+	if l.MeasureSendDelay() > timeout {
+		return timeout
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, request := range l.requestsByID {
+		delay := time.Since(request.startTime)
+		if request.isConfirmBarrier() {
+			delay = min(delay, time.Since(l.stateProgressTime))
+		}
+		switch {
+		case request.isFetch && delay > hostTimeout:
+			return hostTimeout
+		case delay > timeout:
+			return timeout
+		}
+	}
+	return 0
 }
 
 func (l *link) closeIfUnanswered() {
-	if delay, _ := l.measureDelay(); delay > l.volume.options.ReplyTimeout {
-		l.Socket.CloseWithCause(fmt.Errorf("the secondary has not answered for %v", l.volume.options.ReplyTimeout))
+	if timeout := l.findExpiredTimeout(); timeout > 0 {
+		l.Socket.CloseWithCause(fmt.Errorf("the secondary has not answered for %v", timeout))
 	}
 }
 
@@ -201,6 +240,6 @@ func (l *link) resolveBarriers(result error) {
 	l.isResolved, l.resolution = true, result
 	l.mutex.Unlock()
 	for _, barrier := range barriers {
-		barrier.completeRemotePart(result)
+		barrier.completeRemotePart(result, false)
 	}
 }

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,9 +11,7 @@ import (
 // A secondary whose disk hangs sends heartbeats, but reads nothing. No request is sent after the write, so none can time out.
 func TestStreamEndsIfTheSecondaryStopsReading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		conn, peerConn := net.Pipe()
-		own, peer := stream.NewCleartextTransport(stream.NewSocket(conn, nil), ""), stream.NewCleartextTransport(stream.NewSocket(peerConn, nil), "")
-		go stream.NewOutbox(peer).RunSender(nil)
+		own, _ := newPipeTransports(t)
 		l := startLink(NewVolume(Options{}), own)
 		l.Enqueue(stream.NewWriteMessage(make([]byte, 256<<10), 0))
 		select {
@@ -22,6 +19,5 @@ func TestStreamEndsIfTheSecondaryStopsReading(t *testing.T) {
 		case <-time.After(replyTimeout + time.Second):
 			t.Errorf("the stream is open after %v", replyTimeout)
 		}
-		_, _ = own.Socket.Close(), peer.Socket.Close()
 	})
 }

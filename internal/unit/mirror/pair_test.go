@@ -41,12 +41,13 @@ type testReplica struct {
 	beforeNextMatch atomic.Pointer[func()]
 }
 
-func (r *testReplica) ResendState() error       { return WaitFor(r.volume.Confirm) }
-func (r *testReplica) AdoptState([]byte) error  { return nil }
-func (r *testReplica) DisconnectHosts()         {}
-func (r *testReplica) FailStorage(err error)    { r.t.Error(err) }
-func (r *testReplica) IsDataOld() bool          { return false }
-func (r *testReplica) GetHistory() base.History { return base.History{} }
+func (r *testReplica) ResendState() error         { return WaitFor(r.volume.Confirm) }
+func (r *testReplica) AdoptState([]byte) error    { return nil }
+func (r *testReplica) DisconnectHosts()           {}
+func (r *testReplica) FailStorage(err error)      { r.t.Error(err) }
+func (r *testReplica) IsDataOld() bool            { return false }
+func (r *testReplica) RecordUncopiedBlock() error { return nil }
+func (r *testReplica) GetHistory() base.History   { return base.History{} }
 
 func runHook(hook *func(base.DeviceRange) error, transfer func([]byte, base.DeviceOffset) error, data []byte, offset base.DeviceOffset) error {
 	if hook != nil {

@@ -11,14 +11,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
-	dialTimeout       = time.Second
 	reconnectInterval = 100 * time.Millisecond
 	// blockedSessionTimeout is how long a blocked primary keeps its sessions. If the
 	// leader can reach it, the next epoch arrives sooner; if not, it is probably deposed.
@@ -72,7 +70,7 @@ func (v *Volume) BecomePrimary(assignment control.MirrorAssignment) {
 func (v *Volume) SendState(state []byte) {
 	if link := v.requiredLink.Load(); link != nil {
 		link.Enqueue(stream.Message{Type: stream.TypeState, Payload: state})
-		link.WakeSender()
+		link.SendBacklog()
 	}
 }
 
@@ -101,24 +99,16 @@ func (p *primary) runEpoch(ctx context.Context) {
 
 func (p *primary) runStream(ctx context.Context) error {
 	v, assignment := p.volume, p.assignment
-	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	conn, err := v.options.Dial(dialContext, "tcp", assignment.Peer.MirrorAddress)
-	cancelDial()
+	connectionContext, closeConnections := context.WithCancel(ctx)
+	defer closeConnections()
+	offersRecords := v.offersRecords()
+	transport, err := p.openConnection(connectionContext, offersRecords)
 	if err != nil {
-		return err
-	}
-	socket := stream.NewSocket(conn, v.options.Gate)
-	closeSocket := func() { _ = socket.Close() }
-	defer context.AfterFunc(ctx, closeSocket)()
-	tlsConfig, offersRecords := v.options.Credentials.NewClientConfig(pki.RoleUnit, assignment.Peer.Name), v.offersRecords()
-	transport, err := stream.OpenTransport(socket, stream.RolePrimary, tlsConfig, stream.ListProtocols(v.options.AllowsCleartext, offersRecords))
-	if err != nil {
-		closeSocket()
 		return err
 	}
 	link := startLink(v, transport)
 	defer func() {
-		closeSocket()
+		closeConnections()
 		<-link.ended
 		link.protocol.end()
 		if v.link.Load() != nil {
@@ -128,7 +118,7 @@ func (p *primary) runStream(ctx context.Context) error {
 	}()
 
 	startTime, copiedBytes := time.Now(), v.copiedBytes.Load()
-	if link.peerCounter, err = p.exchangeHello(link); err != nil {
+	if link.peerCounter, err = p.exchangeHello(connectionContext, link); err != nil {
 		return err
 	}
 	if err := v.resynchronize(ctx, link); err != nil {
@@ -144,10 +134,13 @@ func (p *primary) runStream(ctx context.Context) error {
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
 	p.setState(control.MirrorSynchronized)
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
+	if protocol, carriesRecords := link.protocol.(recordProtocol); carriesRecords {
+		p.workers.Go(func() { protocol.sender.ShareDurableSequence(connectionContext) })
+	}
 	return v.waitForEnd(link, offersRecords)
 }
 
-func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
+func (p *primary) exchangeHello(ctx context.Context, link *link) (peerCounter uint64, err error) {
 	v := p.volume
 	hello := stream.Message{Type: stream.TypeHello, Offset: v.getBounds().End, Value: uint64(p.assignment.Epoch), Payload: v.encodeIdentity()}
 	reply, err := link.call(hello)
@@ -160,10 +153,13 @@ func (p *primary) exchangeHello(link *link) (peerCounter uint64, err error) {
 	v.mutex.Lock()
 	v.lowestPeerCounter = min(v.lowestPeerCounter, reply.Value)
 	v.mutex.Unlock()
-	link.needsBaseline = reply.Offset == stream.NeedsBaseline
+	link.needsBaseline = !link.CarriesRecords && reply.Offset == stream.NeedsBaseline
 	v.crossCounterGap()
 	base.RaiseCounter(&v.issuedCounter, reply.Value) // A former primary may be ahead.
-	return reply.Value, nil
+	if link.CarriesRecords {
+		err = p.spreadStream(ctx, link, uint64(reply.Offset))
+	}
+	return reply.Value, err
 }
 
 // requireSecondary makes barriers wait for link for the rest of the epoch. It

@@ -40,6 +40,8 @@ func (p recordProtocol) copyRanges(ctx context.Context, ranges []base.DeviceRang
 
 func (p recordProtocol) requireChanges() bool { return p.sender.RequireRecords() }
 
+func (p recordProtocol) forwardsWithoutWaiting() bool { return p.sender.IsDelivering() }
+
 func (recordProtocol) forwardChange(stream.Message)       {}
 func (recordProtocol) forwardFailedChange(stream.Message) {}
 func (recordProtocol) noteFlush(uint64)                   {}
@@ -75,8 +77,7 @@ func (v *Volume) repairCopiedBlock(offset base.DeviceOffset) (records.RepairOutc
 	default:
 		return records.RepairSucceeded, err
 	}
-	v.reportUncopiedBlock(corruption)
-	return outcome, nil
+	return outcome, v.reportUncopiedBlock(corruption)
 }
 
 // tableRetryDuration is how long a catch-up fails at an unreadable page of the table. Once it is readable, it identifies the peer's copies.

@@ -113,3 +113,5 @@ func (p writeProtocol) copyHoles(ctx context.Context, extent base.DeviceRange) e
 }
 
 func (writeProtocol) end() {}
+
+func (writeProtocol) forwardsWithoutWaiting() bool { return false }

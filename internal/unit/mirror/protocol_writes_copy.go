@@ -47,9 +47,8 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 // cannot read. The secondary keeps the checksum, which identifies a copy that is readable later.
 func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, mayBeStale bool) error {
 	block := base.NewRange(corruption.Offset, base.BlockSize)
-	v.reportUncopiedBlock(corruption)
-	if !mayBeStale {
-		return nil // The secondary's own error may be transient.
+	if err := v.reportUncopiedBlock(corruption); err != nil || !mayBeStale {
+		return err // The secondary's own error may be transient.
 	}
 	sum, err := v.store.GetChecksum(block.Start)
 	if err == nil {

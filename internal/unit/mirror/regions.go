@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -22,24 +23,28 @@ type rangeLocks [lockCount]struct {
 	_ cpu.CacheLinePad
 }
 
-// forEach applies operation to the locks of extent, in ascending order.
-func (l *rangeLocks) forEach(extent base.DeviceRange, operation func(*sync.RWMutex)) {
+// lockSet has a bit for each of the rangeLocks.
+type lockSet uint64
+
+func selectLocks(extent base.DeviceRange) (selected lockSet) {
 	first, last := extent.Start/minRegionSize, (extent.End-1)/minRegionSize
-	if first == last {
-		operation(&l[first%lockCount].RWMutex)
-		return
+	for region := first; region <= min(last, first+lockCount); region++ {
+		selected |= 1 << (region % lockCount)
 	}
-	for index := range base.DeviceOffset(lockCount) {
-		if (index+lockCount-first%lockCount)%lockCount <= last-first {
-			operation(&l[index].RWMutex)
-		}
+	return selected
+}
+
+// forEach applies operation to the selected locks, in ascending order.
+func (l *rangeLocks) forEach(selected lockSet, operation func(*sync.RWMutex)) {
+	for ; selected != 0; selected &= selected - 1 {
+		operation(&l[bits.TrailingZeros64(uint64(selected))].RWMutex)
 	}
 }
 
 // excludeChanges waits for the changes to extent in progress, and blocks new ones until unlock.
 func (l *rangeLocks) excludeChanges(extent base.DeviceRange) (unlock func()) {
-	l.forEach(extent, (*sync.RWMutex).Lock)
-	return func() { l.forEach(extent, (*sync.RWMutex).Unlock) }
+	l.forEach(selectLocks(extent), (*sync.RWMutex).Lock)
+	return func() { l.forEach(selectLocks(extent), (*sync.RWMutex).Unlock) }
 }
 
 // changeMap lets a primary resynchronize only what a returning secondary missed.

@@ -18,6 +18,8 @@ const (
 	maxUnreadableBlockCount = 16384
 	minReadRetryInterval    = time.Second
 	maxReadRetryInterval    = 10 * time.Minute
+	// excludedFlushInterval separates the flushes of an excluded secondary, by which the leader judges its disk.
+	excludedFlushInterval = 100 * time.Millisecond
 )
 
 // protocol is how the primary gets its data to the secondary on one stream.
@@ -28,6 +30,8 @@ type protocol interface {
 	copyRanges(ctx context.Context, ranges []base.DeviceRange) error
 	// requireChanges reports whether every change since copyStaleData was forwarded. If so, every later one will be.
 	requireChanges() bool
+	// forwardsWithoutWaiting reports whether every change since copyStaleData was forwarded, and none can wait for the secondary.
+	forwardsWithoutWaiting() bool
 
 	// forwardChange and forwardFailedChange follow the store's result. The first is called with the range locks shared.
 	forwardChange(change stream.Message)
@@ -42,6 +46,10 @@ type protocol interface {
 	// end follows the end of the stream.
 	end()
 }
+
+// SetPeerExcluded keeps a secondary that is not in sync from becoming so. It still gets the records, unawaited.
+// It has no effect on a synchronized pair, or without record replication.
+func (v *Volume) SetPeerExcluded(isExcluded bool) { v.isPeerExcluded.Store(isExcluded) }
 
 // resynchronize makes the secondary's data equal to the primary's while hosts write.
 func (v *Volume) resynchronize(ctx context.Context, link *link) error {
@@ -59,6 +67,8 @@ func (v *Volume) resynchronize(ctx context.Context, link *link) error {
 		case err != nil:
 		case len(damaged) > 0:
 			err = link.protocol.copyRanges(ctx, damaged)
+		case v.isPeerExcluded.Load() && link.protocol.forwardsWithoutWaiting():
+			wait.Sleep(ctx, excludedFlushInterval) // The end of ctx closes the link.
 		case link.protocol.requireChanges():
 			v.tableFailureTimes.Clear()
 			v.resyncOffset.Store(v.store.Size())
@@ -71,7 +81,7 @@ func (v *Volume) resynchronize(ctx context.Context, link *link) error {
 }
 
 // reportUncopiedBlock notes a block that the primary cannot read or repair when the secondary needs it.
-func (v *Volume) reportUncopiedBlock(corruption *store.ChecksumError) {
+func (v *Volume) reportUncopiedBlock(corruption *store.ChecksumError) error {
 	block := base.NewRange(corruption.Offset, base.BlockSize)
 	if corruption.ReadError != nil {
 		v.unreadableBlocks.addRanges(block)
@@ -81,6 +91,7 @@ func (v *Volume) reportUncopiedBlock(corruption *store.ChecksumError) {
 	} else {
 		v.options.Logger.Error("a corrupt block is lost until it is overwritten", "offset", block.Start, "error", errNoIntactCopy)
 	}
+	return v.options.Owner.RecordUncopiedBlock()
 }
 
 // copyUnreadableBlocks passes them to copyRanges, if there are any, and keeps them for the next attempt if that fails.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/daemon"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
@@ -39,6 +40,7 @@ type secondary struct {
 	mutex  sync.Mutex
 	state  secondaryState
 	socket *stream.Socket // In state secondaryStreaming.
+	merger *stream.Merger // Nil unless the latest stream carries records.
 }
 
 func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
@@ -59,12 +61,16 @@ func (s *secondary) claimStream(socket *stream.Socket) error {
 	defer s.mutex.Unlock()
 	switch s.state {
 	case secondaryStreaming:
-		s.socket.CloseIfSilent() // The primary has given it up, and will dial again.
+		if s.merger != nil { // The primary has given the stream up, and will dial again.
+			s.merger.CloseIfSilent()
+		} else {
+			s.socket.CloseIfSilent()
+		}
 		return errors.New("the previous stream is still open")
 	case secondaryEnded:
 		return fmt.Errorf("epoch %d has ended on this replica", s.assignment.Epoch)
 	default:
-		s.state, s.socket = secondaryStreaming, socket
+		s.state, s.socket, s.merger = secondaryStreaming, socket, nil
 		s.streams.Add(1)
 		return nil
 	}
@@ -134,6 +140,9 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	if err != nil {
 		return err
 	}
+	if hello.Type == stream.TypeJoin {
+		return v.serveJoinedConnection(transport, uint64(hello.Offset))
+	}
 	s, err := v.findSecondary(transport.PeerName, hello)
 	if err == nil {
 		err = s.claimStream(socket)
@@ -146,13 +155,15 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 
 	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
-	go applier.outbox.RunSender(nil)
 	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
 	if transport.CarriesRecords {
+		merger := s.startMerger(transport)
+		applier.outbox.Reader, acceptance.Offset = merger.Reader, base.DeviceOffset(merger.ID)
 		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), ShouldInvalidate: v.shouldInvalidate}
 	} else if v.acceptsRecords() {
 		acceptance.Offset = stream.NeedsBaseline
 	}
+	go applier.outbox.RunSender(nil)
 	applier.sendReply(acceptance)
 	err = applier.run()
 	v.options.Logger.Info("stream from the primary ended", "epoch", hello.Value, "error", err)

@@ -53,6 +53,8 @@ type Owner interface {
 	GetHistory() base.History
 	// IsDataOld reports whether a witness has shown that the store lacks an acknowledged flush.
 	IsDataOld() bool
+	// RecordUncopiedBlock durably stores control.MirrorStatus.UncopiedBlockEpoch.
+	RecordUncopiedBlock() error
 }
 
 // Options configure a Volume.
@@ -118,6 +120,9 @@ type Volume struct {
 	// recordPermission is done once PermitRecords has been called.
 	recordPermission context.Context
 	permitRecords    context.CancelFunc
+	// diskMeter times the flushes of store, and peerMeter those of a secondary that barriers wait for.
+	diskMeter, peerMeter flushMeter
+	isPeerExcluded       atomic.Bool // See SetPeerExcluded.
 
 	mutex      sync.Mutex
 	role       role
@@ -173,6 +178,9 @@ func (v *Volume) GetStatus() control.MirrorStatus {
 		ResyncOffset:      base.DeviceOffset(v.resyncOffset.Load()),
 		IsPeerLagging:     v.requiredLink.Load().delaysLogins(),
 		CopiedBytes:       v.copiedBytes.Load(),
+		IsPeerExcluded:    v.isPeerExcluded.Load(),
+		DiskFlushes:       v.diskMeter.getTimes(),
+		PeerFlushes:       v.peerMeter.getTimes(),
 	}
 }
 
@@ -220,8 +228,8 @@ func (v *Volume) applyChange(change stream.Message) error {
 // attemptChange raises failedChangeCount if it fails.
 func (v *Volume) attemptChange(change stream.Message) error {
 	extent := change.GetRange()
-	v.locks.forEach(extent, (*sync.RWMutex).RLock)
-	defer v.locks.forEach(extent, (*sync.RWMutex).RUnlock)
+	v.locks.forEach(selectLocks(extent), (*sync.RWMutex).RLock)
+	defer v.locks.forEach(selectLocks(extent), (*sync.RWMutex).RUnlock)
 	err := applyToStore(v.store, &change)
 	if link := v.link.Load(); link != nil && err == nil {
 		link.protocol.forwardChange(change)

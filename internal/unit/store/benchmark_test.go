@@ -31,12 +31,13 @@ var (
 	spareRatio    = flag.Float64("spare-ratio", 0, "Options.SpareRatio")
 )
 
+const skewedRangeSize = 4 << 20
+
 // drawOffset returns a block of a 4 MiB range whose rank has a continuous Zipf distribution.
 func drawOffset(size uint64) base.DeviceOffset {
-	const rangeSize = 4 << 20
 	exponent := 1 - *zipfExponent
-	rank := math.Pow(1+rand.Float64()*(math.Pow(float64(size/rangeSize+1), exponent)-1), 1/exponent)
-	return base.DeviceOffset((uint64(rank)-1)*rangeSize+rand.Uint64N(rangeSize)) &^ (blockSize - 1)
+	rank := math.Pow(1+rand.Float64()*(math.Pow(float64(size/skewedRangeSize+1), exponent)-1), 1/exponent)
+	return base.DeviceOffset((uint64(rank)-1)*skewedRangeSize+rand.Uint64N(skewedRangeSize)) &^ (blockSize - 1)
 }
 
 func newRandomData(size int) []byte {

@@ -31,14 +31,28 @@ func (l faultyRecordLog) ReadVersions(buffer []byte, first ring.BlockNumber, ver
 }
 
 // Attach hides the writes by which CutPower undoes changes. All others hold stateMutex, so isPowerCut is stable.
-func (l faultyRecordLog) Attach(peerHead ring.Sequence, observe func(ring.Record)) error {
+func (l faultyRecordLog) Attach(peerHead ring.Sequence, observe RecordObserver) error {
 	f := l.injector
 	f.stateMutex.RLock()
 	defer f.stateMutex.RUnlock()
-	return l.RecordLog.Attach(peerHead, func(record ring.Record) {
-		if !f.isPowerCut {
-			observe(record)
+	return l.RecordLog.Attach(peerHead, func(record ring.Record) (finish func()) {
+		if f.isPowerCut {
+			return nil
 		}
+		return observe(record)
+	})
+}
+
+func (l faultyRecordLog) WriteBatch(requests []ring.Request) error {
+	f := l.injector
+	return f.applyChange(requests[0].Extent, func() error {
+		if f.faults.NoSpace {
+			return errInjectedNoSpace
+		}
+		for index := 1; index < len(requests) && f.faults.TrackUnflushed; index++ {
+			f.recordUndo(requests[index].Extent)
+		}
+		return l.RecordLog.WriteBatch(requests)
 	})
 }
 

@@ -49,8 +49,9 @@ func measureFlushes(b *testing.B, store Store, duration time.Duration) (latencie
 	data, interval, start := newRandomData(1<<20), 8*time.Second/time.Duration(*writeRate), time.Now()
 	for due := start; time.Since(start) < duration; due = due.Add(interval) {
 		time.Sleep(time.Until(due))
+		rangeStart := drawOffset(*workingSetMiB<<20) &^ (skewedRangeSize - 1) // The writes of one guest.
 		for range 8 {
-			offset := drawOffset(*workingSetMiB<<20) * base.DeviceOffset(*blockStride)
+			offset := (rangeStart + rand.N[base.DeviceOffset](skewedRangeSize)&^(blockSize-1)) * base.DeviceOffset(*blockStride)
 			if err := store.Write(data[rand.IntN(len(data)-blockSize):][:blockSize], offset); err != nil {
 				b.Error(err)
 			}

@@ -17,7 +17,7 @@ type Engine string
 
 const (
 	// EngineAutomatic keeps the engine of an existing store. For a new one it
-	// selects EngineInPlace on tmpfs and EngineLog elsewhere.
+	// selects EngineInPlace on tmpfs and EngineRing elsewhere.
 	EngineAutomatic Engine = ""
 	// EngineInPlace overwrites a sparse file. It works only on tmpfs.
 	EngineInPlace Engine = "in-place"
@@ -117,11 +117,13 @@ func (o Options) addExtraSize() Options {
 	return o
 }
 
+// selectEngine leaves EngineRing off on tmpfs. There it would add incremental catch-up and the table's repair, but it
+// takes more CPU for each write. Make it the default once it does not (journal/decisions/pair-cpu.md).
 func selectEngine(directory string) Engine {
 	if IsMemoryBacked(directory) {
 		return EngineInPlace
 	}
-	return EngineLog
+	return EngineRing
 }
 
 // checkEngine fails unless options.Engine can run in options.Directory.
@@ -130,7 +132,7 @@ func checkEngine(options Options) error {
 	case options.Engine != EngineInPlace && options.Engine != EngineLog && options.Engine != EngineRing:
 		return fmt.Errorf("engine %q is none of %q, %q and %q", options.Engine, EngineInPlace, EngineLog, EngineRing)
 	case options.Engine == EngineInPlace && !IsMemoryBacked(options.Directory):
-		return fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit. For a new store, set store_engine to %q", options.Engine, EngineLog)
+		return fmt.Errorf("a store with engine %q must be on tmpfs; move it back, or drain its unit. For a new store, set store_engine to %q", options.Engine, EngineRing)
 	default:
 		return nil
 	}

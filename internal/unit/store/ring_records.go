@@ -18,19 +18,28 @@ type Position struct {
 	Head ring.Sequence
 }
 
+// RecordObserver is called while no other record is appended. finish, unless it is nil, is
+// called after that exclusion and before the change returns. Until then the record is valid.
+type RecordObserver func(ring.Record) (finish func())
+
 // RecordLog is the part of a ring store that record replication uses. The store keeps the invariant of
 // package lineage by itself: whatever it was used for before, it forks a branch before it numbers a change.
 type RecordLog interface {
-	// ReadVersions, ListChanges and RecoverChecksums are those of ring.Store.
+	// These are the methods of ring.Store.
 	ReadVersions(buffer []byte, first ring.BlockNumber, versions []ring.Change) error
 	ListChanges(since ring.Sequence, extent base.DeviceRange, visit func(ring.Change) error) error
 	RecoverChecksums(block ring.BlockNumber, mirror *[ring.BlocksPerRegion]ring.Checksum) error
+	RaiseMirroredSequence(sequence ring.Sequence)
+	GetDurableHead() ring.Head
+
+	// WriteBatch is Store.Write for each of requests, in order and in few records.
+	WriteBatch(requests []ring.Request) error
 
 	// Lead returns the position on this process's own branch.
 	Lead() (Position, error)
 	// Attach calls observe with each new record, in order, before the change returns. The first is empty,
-	// and numbered above peerHead. observe must not retain the record.
-	Attach(peerHead ring.Sequence, observe func(ring.Record)) error
+	// and numbered above peerHead.
+	Attach(peerHead ring.Sequence, observe RecordObserver) error
 	// Detach ends the calls of observe, without waiting for one in progress. Lead waits for that.
 	Detach()
 
@@ -75,7 +84,7 @@ const (
 type sequencer struct {
 	ring.Store
 	writer  *ring.Writer
-	observe atomic.Pointer[func(ring.Record)]
+	observe atomic.Pointer[RecordObserver]
 
 	// recordMutex orders the records. It precedes lineageMutex, and a change of numbering holds both.
 	recordMutex sync.Mutex
@@ -103,21 +112,27 @@ func (s *sequencer) Write(data []byte, offset base.DeviceOffset) error {
 	return s.writer.Write(data, offset)
 }
 
+func (s *sequencer) WriteBatch(requests []ring.Request) error { return s.writer.Apply(requests) }
+
 func (s *sequencer) Deallocate(extent base.DeviceRange) error { return s.writer.Deallocate(extent) }
 
 func (s *sequencer) appendChanges(changes []ring.Change) error {
 	s.recordMutex.Lock()
-	defer s.recordMutex.Unlock()
-	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: s.GetHead().Sequence + 1}, Changes: changes})
+	return s.appendOwnRecordAndUnlock(ring.Record{Head: ring.Head{Sequence: s.GetHead().Sequence + 1}, Changes: changes})
 }
 
-func (s *sequencer) appendOwnRecordLocked(record ring.Record) error {
+func (s *sequencer) appendOwnRecordAndUnlock(record ring.Record) error {
 	err := s.claimBranchLocked()
 	if err == nil {
 		err = s.Append(record)
 	}
+	var finish func()
 	if observe := s.observe.Load(); err == nil && observe != nil {
-		(*observe)(record)
+		finish = (*observe)(record)
+	}
+	s.recordMutex.Unlock()
+	if finish != nil {
+		finish()
 	}
 	return err
 }
@@ -160,11 +175,10 @@ func (s *sequencer) Lead() (Position, error) {
 	return Position{s.lineage, s.GetHead().Sequence}, err
 }
 
-func (s *sequencer) Attach(peerHead ring.Sequence, observe func(ring.Record)) error {
+func (s *sequencer) Attach(peerHead ring.Sequence, observe RecordObserver) error {
 	s.recordMutex.Lock()
-	defer s.recordMutex.Unlock()
 	s.observe.Store(&observe)
-	return s.appendOwnRecordLocked(ring.Record{Head: ring.Head{Sequence: max(s.GetHead().Sequence, peerHead) + 1}})
+	return s.appendOwnRecordAndUnlock(ring.Record{Head: ring.Head{Sequence: max(s.GetHead().Sequence, peerHead) + 1}})
 }
 
 func (s *sequencer) Detach() { s.observe.Store(nil) }

@@ -42,6 +42,8 @@ func GetInitiatorName(key base.Key) string {
 type Process struct {
 	Settings config.Unit
 	Faults   control.FaultClient
+	// StartsFree keeps Start from waiting for a unit.
+	StartsFree bool
 
 	t      testing.TB
 	cancel context.CancelFunc
@@ -56,6 +58,9 @@ func newProcess(t testing.TB) *Process {
 	settings.DataDirectory, settings.FaultInjection = t.TempDir(), true
 	settings.SwitchoverTimeout.Duration = time.Nanosecond // No leader runs beside Stop.
 	testcluster.ApplyEnvironment(&settings)
+	if settings.StoreEngine == control.RingEngine {
+		settings.StoreSpareRatio = 10 // A few MiB of data then wrap the log after 40-50 MiB of writes, instead of 256.
+	}
 	settings.ISCSIAddress, settings.ControlAddress = host+":3261", host+":3262"
 	settings.MirrorAddress, settings.MetricsAddress = host+":3263", host+":3264"
 	return &Process{Settings: settings, Faults: control.FaultClient{MetricsURL: "http://" + settings.MetricsAddress}, t: t}
@@ -94,6 +99,9 @@ func (p *Process) Start() {
 	testcluster.WaitUntil(p.t, "the unit listens", func() bool {
 		if len(result) > 0 {
 			p.t.Fatal(p.Wait())
+		}
+		if p.StartsFree {
+			return true
 		}
 		families, _ := node.Registry.Gather()
 		for _, family := range families {

@@ -1,19 +1,16 @@
-// Package frontend stands in for a virtual machine with one vhost-user-blk disk of one queue: QEMU on the socket,
-// and Linux's virtio_blk on the ring. It learns of completions only by interrupt, as a guest does.
+// Package frontend stands in for a virtual machine with one vhost-user-blk disk: QEMU on the socket,
+// and Linux's virtio_blk on the rings. It learns of completions only by interrupt, as a guest does.
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/fencefs/fencefs/internal/rawsocket"
 	"github.com/fencefs/fencefs/internal/virtio"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -32,49 +29,47 @@ type Config struct {
 	SocketPath string
 	// ReconnectTimeout is how long Dial and requests wait for a back end that is not listening.
 	ReconnectTimeout time.Duration
+	// QueueCount is 1 by default. Requests use the queues in turn, and flushes the first.
+	QueueCount int
 }
 
 // Device is a connected disk. Its ring starts at the first Submit, as that of a migration's destination does when the guest resumes.
 type Device struct {
 	config         Config
-	kick, call     notifier
+	memory         *guestMemory
+	queues         []*queue
 	startRequested chan struct{}
 	// stopRequests carries channels that are closed when the ring has stopped.
 	stopRequests chan chan struct{}
 	end          context.CancelCauseFunc
 	ended        chan struct{}
 
-	mutex            sync.Mutex
-	driver           *driver
-	isStartRequested bool
-	err              error // Set once the device has ended.
+	isStartRequested atomic.Bool
+	requestCount     atomic.Uint32
 
 	// These belong to the goroutine that runs superviseSessions.
 	session  *session
 	inflight inflightBuffer
-	// spareCompleted belongs to the interrupt handler.
-	spareCompleted []*Request
 }
 
 // Dial connects to a back end.
 func Dial(ctx context.Context, config Config) (*Device, error) {
+	config.QueueCount = cmp.Or(config.QueueCount, 1)
 	d := &Device{config: config, startRequested: make(chan struct{}, 1), stopRequests: make(chan chan struct{}), ended: make(chan struct{})}
 	err := d.connect(ctx, false)
 	if err != nil {
 		return nil, fmt.Errorf("vhost-user device at %s: %w", config.SocketPath, err)
 	}
-	memory, err := newGuestMemory()
+	d.memory, err = newGuestMemory(config.QueueCount)
 	if err != nil {
 		d.session.close()
 		return nil, err
 	}
-	var kickError, callError error
-	d.driver, err = newDriver(memory, d.session.features, d.session.config)
-	d.kick, kickError = newNotifier()
-	d.call, callError = newNotifier()
 	ctx, d.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	for err == nil && len(d.queues) < config.QueueCount {
+		err = d.addQueue()
+	}
 	go d.run(ctx)
-	err = errors.Join(err, kickError, callError)
 	if err != nil {
 		d.end(err)
 		return nil, err
@@ -82,40 +77,42 @@ func Dial(ctx context.Context, config Config) (*Device, error) {
 	return d, nil
 }
 
+func (d *Device) addQueue() error {
+	added, err := newDriver(d.memory, len(d.queues), d.session.features, d.session.config)
+	if err != nil {
+		return err
+	}
+	q, err := newQueue(added, d.end)
+	if err == nil {
+		d.queues = append(d.queues, q)
+	}
+	return err
+}
+
 // Size returns the size of the disk in bytes when it was connected.
-func (d *Device) Size() int64 { return int64(d.driver.config.CapacitySectors) * virtio.SectorSize }
+func (d *Device) Size() int64 {
+	return int64(d.queues[0].driver.config.CapacitySectors) * virtio.SectorSize
+}
 
 // IsReadOnly reports whether the back end refuses every write.
-func (d *Device) IsReadOnly() bool { return d.driver.features&virtio.BlockFeatureReadOnly != 0 }
+func (d *Device) IsReadOnly() bool {
+	return d.queues[0].driver.features&virtio.BlockFeatureReadOnly != 0
+}
 
 // Submit starts request without blocking.
 func (d *Device) Submit(request *Request) {
-	d.mutex.Lock()
-	err := d.err
-	if err == nil && d.driver.getMaxLength(request.Type) == 0 {
-		err = fmt.Errorf("virtio-blk request type %d: %w", request.Type, errors.ErrUnsupported)
+	q := d.queues[0]
+	if len(d.queues) > 1 && request.Type != virtio.BlockFlush {
+		q = d.queues[d.requestCount.Add(1)%uint32(len(d.queues))]
 	}
-	if err != nil {
-		d.mutex.Unlock()
-		request.OnComplete(err)
-		return
-	}
-	d.driver.addRequest(request)
-	d.publishRequests()
-	if !d.isStartRequested {
-		d.isStartRequested = true
+	if !d.isStartRequested.Load() && !d.isStartRequested.Swap(true) {
 		select {
 		case d.startRequested <- struct{}{}:
 		default:
 		}
 	}
-	d.mutex.Unlock()
-}
-
-func (d *Device) publishRequests() {
-	needsKick := d.driver.publishBacklog()
-	if needsKick {
-		d.kick.signal()
+	if err := q.submit(request); err != nil {
+		request.OnComplete(err)
 	}
 }
 
@@ -146,40 +143,13 @@ func (d *Device) Close(ctx context.Context) error {
 
 func (d *Device) run(ctx context.Context) {
 	defer close(d.ended)
-	callFile := os.NewFile(uintptr(d.call.descriptor), "call")
-	var interrupts sync.WaitGroup
-	interrupts.Go(func() { d.end(rawsocket.Watch(callFile, d.handleInterrupt)) })
-	err := d.superviseSessions(ctx)
+	err := fmt.Errorf("vhost-user device at %s has ended: %w", d.config.SocketPath, d.superviseSessions(ctx))
 	d.session.close()
-	_ = callFile.Close() // Closing an eventfd or a memfd loses nothing.
-	interrupts.Wait()
-
-	d.mutex.Lock()
-	d.err = fmt.Errorf("vhost-user device at %s has ended: %w", d.config.SocketPath, err)
-	d.driver.failRequests(d.err)
-	d.unlockAndCompleteRequests()
+	for _, q := range d.queues {
+		q.close(err)
+	}
 	d.inflight.reply.CloseFiles()
-	_, _ = unix.Close(d.kick.descriptor), d.driver.memory.close()
-}
-
-func (d *Device) handleInterrupt() {
-	d.mutex.Lock()
-	err := d.driver.collectUsedEntries()
-	if err != nil {
-		d.end(err)
-	}
-	d.publishRequests()
-	d.unlockAndCompleteRequests()
-}
-
-func (d *Device) unlockAndCompleteRequests() {
-	completed := d.driver.completed
-	d.driver.completed = d.spareCompleted[:0]
-	d.mutex.Unlock()
-	for _, request := range completed {
-		request.OnComplete(request.err)
-	}
-	d.spareCompleted = completed
+	_ = d.memory.close() // Closing a memfd loses nothing.
 }
 
 // superviseSessions starts and stops the ring, and reconnects, until the device ends.
@@ -193,9 +163,7 @@ func (d *Device) superviseSessions(ctx context.Context) (err error) {
 			shouldRun, err = true, d.session.startRing(ctx, d)
 		case stopped := <-d.stopRequests:
 			shouldRun, err = false, d.session.stopRing(ctx)
-			d.mutex.Lock()
-			d.isStartRequested = false
-			d.mutex.Unlock()
+			d.isStartRequested.Store(false)
 			close(stopped)
 		case reply, isOpen := <-d.session.replies:
 			reply.CloseFiles()
@@ -238,7 +206,7 @@ func (d *Device) connect(ctx context.Context, startsRing bool) error {
 }
 
 func (d *Device) tryToConnect(ctx context.Context, startsRing bool) error {
-	opened, err := openSession(ctx, d.config.SocketPath)
+	opened, err := openSession(ctx, d.config)
 	if err != nil {
 		return err
 	}

@@ -21,12 +21,15 @@ import (
 const diskSize = 16 << 20
 
 // referenceBackend is QEMU's own back end, which shares no code with this package.
-type referenceBackend struct{ socketPath, diskPath string }
+type referenceBackend struct {
+	socketPath, diskPath string
+	queueCount           int
+}
 
 func newReferenceBackend(t *testing.T) referenceBackend {
 	t.Helper()
 	directory := t.TempDir()
-	backend := referenceBackend{filepath.Join(directory, "s"), filepath.Join(directory, "disk")}
+	backend := referenceBackend{filepath.Join(directory, "s"), filepath.Join(directory, "disk"), 1}
 	require.NoError(t, os.WriteFile(backend.diskPath, make([]byte, diskSize), 0o600))
 	return backend
 }
@@ -35,7 +38,7 @@ func (b referenceBackend) startProcess(t *testing.T) (kill func()) {
 	t.Helper()
 	command := exec.Command(testcluster.RequireTool(t, "qemu-storage-daemon"),
 		"--blockdev", "driver=file,node-name=disk,discard=unmap,filename="+b.diskPath,
-		"--export", "type=vhost-user-blk,id=export,node-name=disk,writable=on,addr.type=unix,addr.path="+b.socketPath)
+		"--export", fmt.Sprintf("type=vhost-user-blk,id=export,node-name=disk,writable=on,num-queues=%d,addr.type=unix,addr.path=%s", b.queueCount, b.socketPath))
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	kill = func() { _, _ = command.Process.Kill(), command.Wait() }
@@ -45,9 +48,11 @@ func (b referenceBackend) startProcess(t *testing.T) (kill func()) {
 
 func (b referenceBackend) dialDevice(t *testing.T, reconnectTimeout time.Duration) *Device {
 	t.Helper()
-	device, err := Dial(t.Context(), Config{SocketPath: b.socketPath, ReconnectTimeout: time.Minute})
+	probe, err := Dial(t.Context(), Config{SocketPath: b.socketPath, ReconnectTimeout: time.Minute}) // It waits for the process to start.
 	require.NoError(t, err)
-	device.config.ReconnectTimeout = reconnectTimeout
+	require.NoError(t, probe.Close(t.Context()))
+	device, err := Dial(t.Context(), Config{SocketPath: b.socketPath, ReconnectTimeout: reconnectTimeout, QueueCount: b.queueCount})
+	require.NoError(t, err)
 	return device
 }
 
@@ -71,7 +76,14 @@ func newTransfer(requestType virtio.BlockRequestType, offset int, data []byte) *
 }
 
 func TestRequestsOfEverySizeReachTheDiskAcrossRingStops(t *testing.T) {
+	for _, queueCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("queues=", queueCount), func(t *testing.T) { testRequestsOfEverySize(t, queueCount) })
+	}
+}
+
+func testRequestsOfEverySize(t *testing.T, queueCount int) {
 	backend := newReferenceBackend(t)
+	backend.queueCount = queueCount
 	backend.startProcess(t)
 	device := backend.dialDevice(t, 0)
 	source := rand.NewChaCha8([32]byte{1})
@@ -159,10 +171,10 @@ func TestClosedConnectionsAreARefusal(t *testing.T) {
 
 // A flush covers only the writes that completed before it started, so it must not join one that is in flight.
 func TestFlushesWaitForTheOneInFlightAndShareTheNext(t *testing.T) {
-	memory, err := newGuestMemory()
+	memory, err := newGuestMemory(1)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, memory.close()) }()
-	d, err := newDriver(memory, requiredFeatures, virtio.BlockConfig{})
+	d, err := newDriver(memory, 0, requiredFeatures, virtio.BlockConfig{})
 	require.NoError(t, err)
 	var kicks []bool
 	for range 3 {
@@ -172,7 +184,7 @@ func TestFlushesWaitForTheOneInFlightAndShareTheNext(t *testing.T) {
 	var completedCounts []int
 	for index := uint16(0); index != d.ring.AvailableIndex.Load(); index++ {
 		head := d.ring.LoadAvailable(index)
-		memory.data[getSlotAddress(head)+statusOffset] = byte(virtio.BlockStatusOK)
+		memory.data[d.getSlotAddress(head)+statusOffset] = byte(virtio.BlockStatusOK)
 		d.ring.StoreUsed(index, head, 1)
 		d.ring.UsedIndex.Store(index + 1)
 		require.NoError(t, d.collectUsedEntries())

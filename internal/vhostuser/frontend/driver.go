@@ -39,12 +39,16 @@ type slot struct {
 // It is not safe for concurrent use.
 type driver struct {
 	memory   *guestMemory
+	area     virtio.GuestAddress
 	ring     virtio.Ring
 	features uint64
 	config   virtio.BlockConfig
 
 	slots     [queueSize]slot
 	freeHeads []uint16
+	// freePages is a stack. The pages from unusedAddress on are free too.
+	freePages     []virtio.GuestAddress
+	unusedAddress virtio.GuestAddress
 	// backlog holds the requests that wait for a free slot, from backlogStart on.
 	backlog                   []*Request
 	backlogStart              int
@@ -56,9 +60,10 @@ type driver struct {
 	completed []*Request
 }
 
-func newDriver(memory *guestMemory, features uint64, config virtio.BlockConfig) (*driver, error) {
-	ring, err := virtio.NewRing(queueSize, memory.data[descriptorsAddress:], memory.data[availableAddress:], memory.data[usedAddress:])
-	d := &driver{memory: memory, ring: ring, features: features, config: config, flush: Request{Type: virtio.BlockFlush}}
+func newDriver(memory *guestMemory, queueIndex int, features uint64, config virtio.BlockConfig) (*driver, error) {
+	area := virtio.GuestAddress(queueIndex * areaSize)
+	ring, err := virtio.NewRing(queueSize, memory.data[area+descriptorsAddress:], memory.data[area+availableAddress:], memory.data[area+usedAddress:])
+	d := &driver{memory: memory, area: area, unusedAddress: area + pagesAddress, ring: ring, features: features, config: config, flush: Request{Type: virtio.BlockFlush}}
 	for head := queueSize - 1; head >= 0; head-- {
 		d.freeHeads = append(d.freeHeads, uint16(head))
 	}
@@ -127,13 +132,23 @@ func (d *driver) publishBacklog() (needsKick bool) {
 	return virtio.NeedsNotification(d.ring.AvailableEvent.Load(), oldIndex, d.availableIndex)
 }
 
-func getSlotAddress(head uint16) virtio.GuestAddress {
-	return slotsAddress + virtio.GuestAddress(head)*slotSize
+// allocatePage cannot fail, because there are enough pages for a full ring.
+func (d *driver) allocatePage() (page virtio.GuestAddress) {
+	if last := len(d.freePages) - 1; last >= 0 {
+		page, d.freePages = d.freePages[last], d.freePages[:last]
+	} else {
+		page, d.unusedAddress = d.unusedAddress, d.unusedAddress+pageSize
+	}
+	return page
+}
+
+func (d *driver) getSlotAddress(head uint16) virtio.GuestAddress {
+	return d.area + slotsAddress + virtio.GuestAddress(head)*slotSize
 }
 
 // fillSlot describes the next part of request.
 func (d *driver) fillSlot(head uint16, request *Request) {
-	address, s := getSlotAddress(head), &d.slots[head]
+	address, s := d.getSlotAddress(head), &d.slots[head]
 	shared := d.memory.data[address:][:slotSize]
 	sector, length := uint64(request.Offset+request.queuedLength)/virtio.SectorSize, min(request.Length-request.queuedLength, d.getMaxLength(request.Type))
 	header, count := virtio.BlockHeader{Type: request.Type}, uint16(0)
@@ -146,12 +161,13 @@ func (d *driver) fillSlot(head uint16, request *Request) {
 	case virtio.BlockRead, virtio.BlockWrite:
 		header.Sector, s.data = sector, request.Data[request.queuedLength:][:length]
 		for start := 0; start < len(s.data); start += pageSize {
-			page, segment, flags := d.memory.allocatePage(), s.data[start:min(start+pageSize, len(s.data))], virtio.DescriptorNext
+			page, segment, flags := d.allocatePage(), s.data[start:min(start+pageSize, len(s.data))], virtio.DescriptorNext
 			if request.Type == virtio.BlockRead {
 				flags |= virtio.DescriptorWrite
+				copySectorPrefixes(d.memory.data[page:], segment)
+			} else {
+				copy(d.memory.data[page:], segment)
 			}
-			// A read's buffer is copied too, so that a byte which the device skips keeps the caller's value.
-			copy(d.memory.data[page:], segment)
 			s.pages = append(s.pages, page)
 			addDescriptor(page, len(segment), flags)
 		}
@@ -173,6 +189,13 @@ func (d *driver) fillSlot(head uint16, request *Request) {
 	request.referenceCount++
 }
 
+// copySectorPrefixes precedes a read, so that a sector which the device skips starts with the caller's bytes.
+func copySectorPrefixes(target, source []byte) {
+	for offset := 0; offset < len(source); offset += virtio.SectorSize {
+		*(*[8]byte)(target[offset:]) = [8]byte(source[offset:])
+	}
+}
+
 // unwrittenStatus reveals a device that completes a request without writing its status.
 const unwrittenStatus = 0xff
 
@@ -184,7 +207,7 @@ func (d *driver) collectUsedEntries() error {
 			if head >= queueSize || d.slots[head].request == nil {
 				return fmt.Errorf("used entry %d has the head %d, which is not in flight", d.usedIndex, head)
 			}
-			d.releaseSlot(head, convertStatus(virtio.BlockStatus(d.memory.data[getSlotAddress(head)+statusOffset])))
+			d.releaseSlot(head, convertStatus(virtio.BlockStatus(d.memory.data[d.getSlotAddress(head)+statusOffset])))
 		}
 		d.ring.UsedEvent.Store(d.usedIndex)
 	}
@@ -212,7 +235,7 @@ func (d *driver) releaseSlot(head uint16, err error) {
 			copy(s.data[index*pageSize:], d.memory.data[page:][:pageSize])
 		}
 	}
-	d.memory.freePages, d.freeHeads = append(d.memory.freePages, s.pages...), append(d.freeHeads, head)
+	d.freePages, d.freeHeads = append(d.freePages, s.pages...), append(d.freeHeads, head)
 	*s = slot{pages: s.pages[:0]}
 	d.releaseRequest(request, err)
 }

@@ -19,14 +19,14 @@ const (
 	maxSegmentCount = queueSize - 2
 )
 
-// The guest's physical memory starts at address 0. It holds the ring, in one page as under Linux, then a slot for each of its entries, then the data pages.
+// The guest's physical memory starts at address 0, and has an area for each queue. That holds the ring, in one page as under Linux, then a slot for each of its entries, then the data pages.
 const (
 	descriptorsAddress = 0
 	availableAddress   = descriptorsAddress + queueSize*virtio.DescriptorSize
 	usedAddress        = (availableAddress + virtio.RingHeaderSize + 2*queueSize + virtio.EventIndexSize + cacheLineSize - 1) &^ (cacheLineSize - 1)
 	slotsAddress       = pageSize
 	pagesAddress       = (slotsAddress + queueSize*slotSize + pageSize - 1) &^ (pageSize - 1)
-	memorySize         = pagesAddress + queueSize*maxSegmentCount*pageSize
+	areaSize           = pagesAddress + queueSize*maxSegmentCount*pageSize
 )
 
 // The parts of a slot.
@@ -42,18 +42,15 @@ const (
 type guestMemory struct {
 	file int
 	data []byte
-	// freePages is a stack. The pages from unusedAddress on are free too.
-	freePages     []virtio.GuestAddress
-	unusedAddress virtio.GuestAddress
 }
 
-func newGuestMemory() (*guestMemory, error) {
+func newGuestMemory(queueCount int) (*guestMemory, error) {
 	file, err := unix.MemfdCreate("guest", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, fmt.Errorf("create guest memory: %w", err)
 	}
-	m := &guestMemory{file: file, unusedAddress: pagesAddress}
-	err = unix.Ftruncate(file, memorySize)
+	m, memorySize := &guestMemory{file: file}, queueCount*areaSize
+	err = unix.Ftruncate(file, int64(memorySize))
 	if err == nil {
 		_, err = unix.FcntlInt(uintptr(file), unix.F_ADD_SEALS, unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
 	}
@@ -69,16 +66,6 @@ func newGuestMemory() (*guestMemory, error) {
 // getVirtualAddress returns where this process has mapped address.
 func (m *guestMemory) getVirtualAddress(address virtio.GuestAddress) uint64 {
 	return uint64(uintptr(unsafe.Pointer(&m.data[address])))
-}
-
-// allocatePage cannot fail, because there are enough pages for a full ring.
-func (m *guestMemory) allocatePage() (page virtio.GuestAddress) {
-	if last := len(m.freePages) - 1; last >= 0 {
-		page, m.freePages = m.freePages[last], m.freePages[:last]
-	} else {
-		page, m.unusedAddress = m.unusedAddress, m.unusedAddress+pageSize
-	}
-	return page
 }
 
 func (m *guestMemory) close() error { return errors.Join(unix.Munmap(m.data), unix.Close(m.file)) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/fencefs/fencefs/internal/eventloop"
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 	"github.com/fencefs/fencefs/internal/virtio"
 )
@@ -32,22 +33,26 @@ type session struct {
 
 	features, protocolFeatures uint64
 	config                     virtio.BlockConfig
-	isRingRunning              bool
+	runningRingCount           uint32
 }
 
 // inflightBuffer outlives sessions. Its reply has no file until the back end has been asked.
 type inflightBuffer struct{ reply protocol.Message }
 
 // openSession negotiates the features and reads the configuration, but leaves the ring stopped.
-func openSession(ctx context.Context, socketPath string) (*session, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+func openSession(ctx context.Context, config Config) (*session, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", config.SocketPath)
 	if err != nil {
 		return nil, err
 	}
 	s := &session{connection: connection.(*net.UnixConn), replies: make(chan protocol.Message)}
 	go s.receiveReplies()
-	s.features = s.negotiateFeatures(ctx, protocol.GetFeatures, requiredFeatures, knownFeatures)
-	s.protocolFeatures = s.negotiateFeatures(ctx, protocol.GetProtocolFeatures, requiredProtocolFeatures, knownProtocolFeatures)
+	var queueFeature, queueProtocolFeature uint64
+	if config.QueueCount > 1 {
+		queueFeature, queueProtocolFeature = virtio.BlockFeatureMultiQueue, protocol.ProtocolMultiQueue
+	}
+	s.features = s.negotiateFeatures(ctx, protocol.GetFeatures, requiredFeatures|queueFeature, knownFeatures|queueFeature)
+	s.protocolFeatures = s.negotiateFeatures(ctx, protocol.GetProtocolFeatures, requiredProtocolFeatures|queueProtocolFeature, knownProtocolFeatures|queueProtocolFeature)
 	s.send(protocol.SetProtocolFeatures, nil, s.protocolFeatures)
 	s.send(protocol.SetOwner, nil)
 	header := protocol.ConfigHeader{Size: uint32(binary.Size(s.config))}
@@ -73,35 +78,46 @@ func (s *session) negotiateFeatures(ctx context.Context, request protocol.Reques
 func (s *session) startRing(ctx context.Context, d *Device) error {
 	s.send(protocol.SetFeatures, nil, s.features)
 	if s.protocolFeatures&protocol.ProtocolInflightFile != 0 {
-		s.sendInflightBuffer(ctx, &d.inflight)
+		s.sendInflightBuffer(ctx, &d.inflight, len(d.queues))
 	}
-	memory := d.driver.memory
-	s.send(protocol.SetMemoryTable, []int{memory.file}, protocol.MemoryTableHeader{RegionCount: 1},
-		protocol.MemoryRegion{Size: memorySize, FrontendAddress: memory.getVirtualAddress(0)})
-	s.send(protocol.SetRingSize, nil, protocol.RingState{Value: queueSize})
-	s.send(protocol.SetRingBase, nil, protocol.RingState{Value: uint32(d.driver.ring.UsedIndex.Load())})
+	s.send(protocol.SetMemoryTable, []int{d.memory.file}, protocol.MemoryTableHeader{RegionCount: 1},
+		protocol.MemoryRegion{Size: uint64(len(d.memory.data)), FrontendAddress: d.memory.getVirtualAddress(0)})
+	for index, q := range d.queues {
+		s.sendRingSettings(uint32(index), q)
+	}
+	for index := range d.queues {
+		s.send(protocol.SetRingEnable, nil, protocol.RingState{Index: uint32(index), Value: 1})
+	}
+	s.negotiateFeatures(ctx, protocol.GetFeatures, 0, 0) // Its reply shows that the back end has accepted the above.
+	if s.err != nil {
+		return s.err
+	}
+	s.runningRingCount = uint32(len(d.queues))
+	for _, q := range d.queues {
+		eventloop.Signal(q.kick)
+		eventloop.Signal(q.call) // A previous back end may have died between a used entry and its interrupt.
+	}
+	return nil
+}
+
+func (s *session) sendRingSettings(index uint32, q *queue) {
+	memory, area := q.driver.memory, q.driver.area
+	s.send(protocol.SetRingSize, nil, protocol.RingState{Index: index, Value: queueSize})
+	s.send(protocol.SetRingBase, nil, protocol.RingState{Index: index, Value: uint32(q.driver.ring.UsedIndex.Load())})
 	s.send(protocol.SetRingAddresses, nil, protocol.RingAddresses{
-		Descriptors: memory.getVirtualAddress(descriptorsAddress), Available: memory.getVirtualAddress(availableAddress),
-		Used: memory.getVirtualAddress(usedAddress), UsedGuestAddress: usedAddress,
+		Index: index, Descriptors: memory.getVirtualAddress(area + descriptorsAddress), Available: memory.getVirtualAddress(area + availableAddress),
+		Used: memory.getVirtualAddress(area + usedAddress), UsedGuestAddress: area + usedAddress,
 	})
 	// A kick may be pending, and qemu-storage-daemon 7.2 disconnects if it completes a request without a call
 	// descriptor. QEMU sends that descriptor after the kick descriptor, so it is sent there too.
-	s.send(protocol.SetRingCall, []int{d.call.descriptor}, uint64(0))
-	s.send(protocol.SetRingKick, []int{d.kick.descriptor}, uint64(0))
-	s.send(protocol.SetRingCall, []int{d.call.descriptor}, uint64(0))
-	s.send(protocol.SetRingEnable, nil, protocol.RingState{Value: 1})
-	s.negotiateFeatures(ctx, protocol.GetFeatures, 0, 0) // Its reply shows that the back end has accepted the above.
-	s.isRingRunning = s.err == nil
-	if s.isRingRunning {
-		d.kick.signal()
-		d.call.signal() // A previous back end may have died between a used entry and its interrupt.
-	}
-	return s.err
+	s.send(protocol.SetRingCall, []int{q.call}, uint64(index))
+	s.send(protocol.SetRingKick, []int{q.kick}, uint64(index))
+	s.send(protocol.SetRingCall, []int{q.call}, uint64(index))
 }
 
-func (s *session) sendInflightBuffer(ctx context.Context, buffer *inflightBuffer) {
+func (s *session) sendInflightBuffer(ctx context.Context, buffer *inflightBuffer, queueCount int) {
 	if len(buffer.reply.Files) == 0 {
-		s.send(protocol.GetInflightFile, nil, protocol.InflightArea{QueueCount: 1, QueueSize: queueSize})
+		s.send(protocol.GetInflightFile, nil, protocol.InflightArea{QueueCount: uint16(queueCount), QueueSize: queueSize})
 		buffer.reply = s.receiveReply(ctx, protocol.GetInflightFile)
 	}
 	s.send(protocol.SetInflightFile, buffer.reply.Files, buffer.reply.Payload)
@@ -109,12 +125,14 @@ func (s *session) sendInflightBuffer(ctx context.Context, buffer *inflightBuffer
 
 // stopRing returns once the back end has completed the requests that it had taken.
 func (s *session) stopRing(ctx context.Context) error {
-	if s.isRingRunning {
-		s.send(protocol.SetRingEnable, nil, protocol.RingState{})
-		s.send(protocol.GetRingBase, nil, protocol.RingState{})
-		s.receiveValues(ctx, protocol.GetRingBase, new(protocol.RingState))
-		s.isRingRunning = false
+	for index := range s.runningRingCount {
+		s.send(protocol.SetRingEnable, nil, protocol.RingState{Index: index})
 	}
+	for index := range s.runningRingCount {
+		s.send(protocol.GetRingBase, nil, protocol.RingState{Index: index})
+		s.receiveValues(ctx, protocol.GetRingBase, new(protocol.RingState))
+	}
+	s.runningRingCount = 0
 	return s.err
 }
 

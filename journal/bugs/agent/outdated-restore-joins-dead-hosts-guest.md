@@ -6,7 +6,7 @@ Found by a model tester of the fixes. In both cases the restored guest destroyed
 counted as its migration and was not checked. And an image that was deleted or renamed, and imported again, had no record of any write.
 
 **Fix.** A known save time is checked unless a member is live. An image also records when it was created, or renamed before its first guest, and refuses older saves.
-A shrink, after which the tester saw a restore succeed too, counts as a write (`TestNBDRestoreIsRefusedOnAShrunkImage`).
+A shrink, after which the model tester saw a restore succeed too, counts as a write (`TestNBDRestoreIsRefusedOnAShrunkImage`).
 Beside a live member nothing is checked, because the `exec:` command of a live migration may name an old file, such as a key. [A later fix](copied-save-overwrites-later-files.md) checks every larger file.
 
 **Test.** `TestOutdatedNBDRestoreJoinsNoSilentMember` and `TestNBDRestoreIsRefusedOnAnotherImageOfTheSameName` in `test/agent`.

@@ -64,3 +64,16 @@ but B's slot was freed when the guest reused its tag. A new write of A then matc
 
 A model tester then found a loss. A guest writes A, B and A, another host writes B, and the guest resends the second A. It matched the first A, whose later modifications include B, and so replaced the other host's write.
 The newest equal entry now matches (`TestResentWriteIsNotTakenForAnEarlierEqualOne`). The slot also records that its entry was answered, because the next agent took a kept one for a possible original.
+
+## Why the identical write stays open
+
+The case is A, B by the guest, B by another host, and A again. If that A is resent it must not be written, and if it is new it must be. These were judged by reading:
+
+| Option | Verdict |
+|---|---|
+| Compare only, and fail | A guest that writes A, B and A around a restart gets `EIO`, without any contention |
+| Ask whether another host has had a write layout or a claim there since B | Layouts are wider than writes, so a neighbor's writes would fail the guest's lock |
+| Hold B until `SIOCOUTQ` shows that the reply to A was read | It removes every overwrite before a reconnection, but not B after it, for the old socket is gone |
+
+A complete fix needs the last, a poll of `SIOCOUTQ` after each reply so that few entries outlast a crash in doubt, and a record of the ranges that the client has held without a pause since B. Every other match would then fail with `EIO`,
+and the list of overwrites could go. The tests would have to stop reading the replies of the writes that they resend. It is not in the fault model, because that design prevents it.

@@ -1,4 +1,4 @@
-# A silent unit delays the takeover of an image on another unit (open)
+# A silent unit delays the takeover of an image on another unit
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,6 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** The leader waits up to one lease for every unit in service to confirm the preempt.
 
-**Why it is open.** Every unit in service must preempt a key before its ranges are granted again, so a shorter wait would weaken the fence. No fix was attempted when the script was written.
+**Fix.** A unit of which no replica serves leaves service after 1.2 s. One that still serves keeps the lease: see [ten-times](../../decisions/ten-times.md).
 
-**Test.** The script `silent_unit_delays_fence`, as an expected failure.
+**Test.** The script `silent_unit_delays_fence`, and `TestTakeoverDoesNotWaitALeaseForAUnitThatIsDown` in `test/cluster`.

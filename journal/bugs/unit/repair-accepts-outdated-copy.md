@@ -16,4 +16,4 @@ The in-place engine took a reverted page of data for a damaged checksum (`--in-p
 
 **What remains.** A reverted page of in-place checksums, or of data after a discard, has the same bytes as corrupt data, or a zeroed entry. Memory drops no write, so only an edit of the files causes it.
 
-**Test.** `TestContradictingValueIdentifiesNoVersion`, `TestRevertedDataPageIdentifiesNoVersion`. The tester's script was not kept.
+**Test.** `TestContradictingValueIdentifiesNoVersion`, `TestRevertedDataPageIdentifiesNoVersion`. The model tester's script was not kept.

@@ -16,3 +16,5 @@ already left the set. The first refused flush still gives `ENOSPC`, and the next
 **Rejected, and what remains.** A slow replica stays: `slow_replica_delays_flushes.py`. A flush waits for both, so only leaving it out of the in-sync set would
 help. That would take the second copy from every saved write for speed alone, and a disk can be slow merely from a neighbor's load.
 It would also undo [another fix](slow-secondary-never-synchronizes.md), which brings a disk of the same speed back in sync.
+
+With record replication and a free slot, it is now [evicted](../../decisions/slow-disks.md).

@@ -9,7 +9,7 @@ target that has no flush counter.
 **Fix.** For each file, a host keeps the checksums of its 64 latest saved writes on such a unit, at most 8 per flush. It drops one before anything may
 change its range. It reads them back before the file uses a new session, and in the background if the file is idle. A mismatch fails the file's handles for good.
 
-A second tester showed that this missed a zeroing, and a write that a later one overlapped in part. The checksums are now per sector, and cover the start of a zeroing too.
+A second model tester showed that this missed a zeroing, and a write that a later one overlapped in part. The checksums are now per sector, and cover the start of a zeroing too.
 
 **Test.** `TestHostDetectsTheRollbackOfAThirdPartyUnit`, which also has files that were zeroed, truncated and recalled, and must not fail.
 

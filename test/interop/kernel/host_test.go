@@ -264,7 +264,7 @@ func (h *linuxHost) expectWritePath(flags int, byteCount uint64, work func()) {
 
 // countFences returns how often the guest has been fenced.
 func (h *linuxHost) countFences() (count int) {
-	for _, event := range testcluster.CallAdmin(h.cluster, admin.ListEvents, admin.Empty{}) {
+	for _, event := range testcluster.CallAdmin(h.cluster, admin.ListEvents, admin.ListEventsRequest{}) {
 		if event.Kind == "fence" && event.Subject == hostName {
 			count++
 		}

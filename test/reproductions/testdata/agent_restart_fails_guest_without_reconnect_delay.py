@@ -2,10 +2,11 @@
 """A QEMU without reconnect-delay, which libvirt 9.0 drops, gets I/O errors at an agent's restart.
 
 Steps: qemu-io writes a block. The agent stops in order, qemu-io starts another write, and the agent starts 2 s later.
-Expected: the second write succeeds. --control sets reconnect-delay.
+Expected: the second write succeeds. --control sets reconnect-delay. --kill kills the agent instead.
 """
 import signal
 import subprocess
+import sys
 import time
 
 from cluster import Cluster
@@ -20,7 +21,7 @@ def main(is_control):
         cluster.children.append(guest)
         guest.stdin.write("write 0 4k\n")
         assert "wrote 4096" in guest.stdout.readline()
-        cluster.stop_node("host0", signal.SIGTERM)
+        cluster.stop_node("host0", signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
         guest.stdin.write("write 0 8k\n")
         time.sleep(2)
         cluster.start_node("host0")

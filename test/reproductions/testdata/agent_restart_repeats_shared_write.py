@@ -13,6 +13,12 @@ from cluster import KIB, Cluster, read_with_timeout, wait_until, write_with_time
 from go_client import run_main
 
 
+def count_unread_bytes(pid):
+    """Return the largest receive queue of the TCP sockets of a process."""
+    lines = subprocess.check_output(["ss", "--tcp", "--numeric", "--processes", "state", "established"], text=True).splitlines()
+    return max(int(line.split()[0]) for line in lines if f"pid={pid}," in line)
+
+
 def main(is_control):
     with Cluster("--servers=1", "--units=1", "--hosts=2", "--unit-size=1GiB") as cluster:
         cluster.run_command("image", "create", "disk", "--size=1MiB", "--shared")
@@ -29,7 +35,7 @@ def main(is_control):
         time.sleep(1)
         cluster.signal_node("unit0", signal.SIGSTOP)
         qemu.stdin.write("write -P 2 0 4k\n")
-        time.sleep(0.3)
+        assert wait_until(lambda: count_unread_bytes(cluster.nodes["unit0"]["pid"]) >= 4 * KIB, 30)
         cluster.signal_node("host0", signal.SIGSTOP)
         cluster.signal_node("unit0", signal.SIGCONT)
         assert wait_until(lambda: read_first_byte() == 2, 30)

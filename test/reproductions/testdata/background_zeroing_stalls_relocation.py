@@ -53,9 +53,8 @@ def serve_proxy(listener):
 def add_target(cluster):
     cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
         BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=32GiB", "--listen=127.0.0.1:3261", "--target-name", TARGET_NAME]}
-    cluster.start_node("target")
+    cluster.start_listening_unit("target")
     threading.Thread(target=serve_proxy, args=(socket.create_server(("127.0.0.1", 3260)),), daemon=True).start()
-    time.sleep(2)
     cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1:3260/{TARGET_NAME}/0", "--overwrite")
     cluster.run_command("unit", "drain", "unit0")
 

@@ -45,7 +45,7 @@ def main(is_control):
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         wait_for_destaging(primary, data)
         old_tables = read_ring_tables(primary) if is_ring(primary) else {name: (store / name).read_bytes() for name in ("index", "copies.v1")}
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         if MISSES_DISCARD:
             cluster.stop_node("unit0b", signal.SIGTERM)
         for offset in range(0, DATA_SIZE, 2 * BLOCK_SIZE):

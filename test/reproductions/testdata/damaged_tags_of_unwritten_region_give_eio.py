@@ -19,7 +19,7 @@ BLOCK_SIZE, IMAGE_SIZE = 4096, 64 * MIB
 
 def main(is_control):
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB", "--unit-replicas=2") as cluster:
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         cluster.stop_node("unit0b", signal.SIGTERM)
         cluster.run_command("image", "create", "other", "--size=8MiB")
         other = cluster.connect_export("host0", "other")

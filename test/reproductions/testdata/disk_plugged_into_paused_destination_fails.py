@@ -22,12 +22,6 @@ def format_disks(cluster, host):
     return disks + format_vhost_disk(cluster.attach_image(host, "base", "--read-only"), 1) if HAS_READ_ONLY_DISK else disks
 
 
-def plug_disk(guest, socket_path):
-    address = {"type": "unix", "data": {"path": socket_path}}
-    guest.execute_command("chardev-add", {"id": "data", "backend": {"type": "socket", "data": {"addr": address, "server": False}}})
-    guest.execute_command("device_add", {"driver": "vhost-user-blk-pci", "id": "data", "chardev": "data"})
-
-
 def write_disk(guest):
     assert wait_until(lambda: DEVICE_NAME in guest.run_script("ls /dev"), 30)
     return guest.run_script(WRITE_SCRIPT)
@@ -38,12 +32,11 @@ def is_reproduced():
         for image in ("root", "base", "data"):
             cluster.run_command("image", "create", image, "--size=64MiB")
         source = Machine(cluster, format_disks(cluster, "host0"))
-        plug_disk(source, cluster.attach_image("host0", "data"))
+        source.plug_vhost_disk(cluster.attach_image("host0", "data"))
         assert write_disk(source) == "saved"
         source.execute_command("device_del", {"id": "data"})
         assert wait_until(lambda: DEVICE_NAME not in source.run_script("ls /dev"), 30)
-        time.sleep(1)
-        source.execute_command("chardev-remove", {"id": "data"})
+        assert wait_until(source.remove_chardev, 30)
         guest = Machine(cluster, format_disks(cluster, "host1"), is_incoming=True)
         source.start_migration(guest, 8 << 30)
         assert source.finish_migration(guest) == "completed"
@@ -51,7 +44,7 @@ def is_reproduced():
         time.sleep(3)
         if IS_CONTROL:
             guest.execute_command("cont")
-        plug_disk(guest, cluster.attach_image("host1", "data"))
+        guest.plug_vhost_disk(cluster.attach_image("host1", "data"))
         guest.execute_command("cont")
         result = write_disk(guest)
         print(cluster.read_log("host1", 2), "the write:", result)

@@ -36,7 +36,7 @@ def run_scenario(cluster, disks):
     guest, data, filler = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE), f"{disks['unit0a'].mount_point}/filler"
     for offset in range(0, DATA_SIZE, WRITE_SIZE):
         guest.pwrite(data[offset:offset + WRITE_SIZE], offset, nbd.CMD_FLAG_FUA)
-    assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+    cluster.make_primary("unit0a")
     sector_offsets = [None] if is_ring(cluster.nodes["unit0b"]) else list_table_sectors(cluster.nodes["unit0b"], "index")
     stop_event = threading.Event()
     filler_thread = threading.Thread(target=fill_file_system, args=(filler, stop_event), daemon=True)

@@ -25,7 +25,7 @@ def run_scenario(cluster, disks):
     cluster.run_command("image", "create", "vm", "--size=512MiB")
     guest, saved_data, filler = cluster.connect_export("host0", "vm"), os.urandom(8 * MIB), f"{disks[FULL_REPLICA].mount_point}/filler"
     guest.pwrite(saved_data, 0, nbd.CMD_FLAG_FUA)
-    assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+    cluster.make_primary("unit0a")
     subprocess.run(["fallocate", "--length=1G", filler], stderr=subprocess.DEVNULL)
     for offset in range(8 * MIB, 136 * MIB, 4 * MIB):
         if write_with_timeout(guest, os.urandom(4 * MIB), offset, 30, nbd.CMD_FLAG_FUA) != "ok":

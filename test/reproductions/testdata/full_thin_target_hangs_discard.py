@@ -10,7 +10,7 @@ import socket
 import threading
 
 import nbd
-from cluster import BINARY, MIB, Cluster, flush_with_timeout, read_with_timeout, wait_for_reply, wait_until
+from cluster import BINARY, MIB, Cluster, flush_with_timeout, read_with_timeout, wait_for_reply
 from go_client import run_main
 
 PROXY_PORT, TARGET_PORT, TARGET_NAME = 3260, 3261, "iqn.2027-01.test.example:san0"
@@ -46,8 +46,7 @@ def reproduce_fault(is_control):
     with Cluster("--units=1", "--hosts=1", "--unit-size=256MiB") as cluster:
         cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
             BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=64MiB", f"--listen=127.0.0.1:{TARGET_PORT}", "--target-name", TARGET_NAME]}
-        cluster.start_node("target")
-        wait_until(lambda: "listening" in cluster.read_log("target", 50), 5)
+        cluster.start_listening_unit("target")
         threading.Thread(target=run_proxy, args=[socket.create_server(("127.0.0.1", PROXY_PORT))], daemon=True).start()
         cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1:{PROXY_PORT}/{TARGET_NAME}/0")
         cluster.run_command("unit", "drain", "unit0")

@@ -26,7 +26,7 @@ def run_scenario(cluster, disks):
     cluster.run_command("image", "create", "vm", "--size=16MiB")
     old_guest, data = cluster.connect_export("host0", "vm//guest"), os.urandom(DATA_SIZE)
     old_guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-    assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+    cluster.make_primary("unit0a")
     time.sleep(10)
     servers = [name for name in cluster.nodes if name.startswith("server") and not IS_PROMOTION]
     disks["unit0a"].limit_throughput(8 * KIB)

@@ -12,7 +12,7 @@ import traceback
 
 import nfs
 from cluster import Cluster
-from unit_faults import set_writes_held
+from unit_faults import hold_next_write, set_writes_held
 
 IS_CONTROL = "--control" in sys.argv
 NFS4ERR_DELAY = 10008
@@ -41,10 +41,8 @@ def main():
         file_id, stateid = writer.open_file(b"log")
         run_operation(writer, file_id, nfs.encode_write(stateid, 0, b"s" * 16384))
         leader = nfs.find_leader(cluster)["name"]
-        set_writes_held(cluster, True)
         request = [writer.encode_sequence(), nfs.encode_putfh(file_id), nfs.encode_write(stateid, 0, b"A" * 4096)]
-        writer.connection.send_compound(request)
-        time.sleep(0.3)
+        hold_next_write(cluster.nodes["unit0"]["metrics_url"], lambda: writer.connection.send_compound(request))
         cluster.signal_node(leader, signal.SIGSTOP)
         set_writes_held(cluster, False)
         time.sleep(0.2)

@@ -42,9 +42,8 @@ def reproduce_fault(is_control):
     with Cluster("--units=1", "--hosts=2", "--unit-size=1GiB") as cluster:
         cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
             BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=1GiB", "--listen=127.0.0.1:3261", "--target-name", TARGET_NAME]}
-        cluster.start_node("target")
+        cluster.start_listening_unit("target")
         threading.Thread(target=serve_proxy, args=(socket.create_server(("127.0.0.1", 3260)),), daemon=True).start()
-        time.sleep(2)
         cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1:3260/{TARGET_NAME}/0")
         cluster.run_command("unit", "drain", "unit0")
         cluster.run_command("image", "create", "vm", "--size=4GiB", "--extent-size=1MiB", *["--shared"] * ("--shared" in sys.argv))

@@ -38,7 +38,7 @@ def main(is_control):
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
         wait_for_destaging(cluster.nodes[DAMAGED_NODE], data)
         table_names = RING_TABLES if is_ring(cluster.nodes[DAMAGED_NODE]) else ("index", "copies.v1")
-        assert cluster.wait_for_health() and (not IS_MIRRORED or cluster.find_primary() == "unit0a")
+        cluster.make_primary("unit0a" if IS_MIRRORED else "unit0")
         if DAMAGED_NODE == "unit0a":
             cluster.stop_node("unit0b", signal.SIGTERM)
             time.sleep(3)  # The leader removes it from the in-sync set, so that it is not promoted.

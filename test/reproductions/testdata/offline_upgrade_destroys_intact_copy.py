@@ -31,7 +31,7 @@ def main(is_control):
         guest.pwrite(os.urandom(DATA_SIZE), 0, nbd.CMD_FLAG_FUA)
         old_content = path.read_bytes()
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         running_names = ["unit0b", "unit0a"]
         if "--alone" in sys.argv:
             cluster.stop_node(running_names.pop(0), signal.SIGTERM)

@@ -5,7 +5,7 @@ Steps: copy the unit's disk. Delete an image, save a write, and take a backup. E
 Restore with --old-replica. The servers are lost again before the next backup. Restore the same backup, with any flag that keeps the unit.
 Expected: that succeeds, and the image has the data of the copy. --control deletes no image before the backup.
 With --earlier-backup, the restored cluster deletes vm and reuses its blocks. The second restore is of a backup from before the copy, with no flag.
-Expected: it is refused, or vm reads zeros.
+Expected: it is refused, or vm reads zeros. If a host's receipt exposes the old disk, that holds after the remedy of `recover`.
 """
 import sys
 import time
@@ -61,7 +61,13 @@ def reproduce_fault(is_control):
         if "--earlier-backup" in sys.argv:
             reuse_blocks(cluster)
             destroy_servers(cluster)
-            return restore_backup(cluster, backup_path + ".earlier") and any(read_first_block(cluster))
+            if not restore_backup(cluster, backup_path + ".earlier"):
+                return False
+            if not cluster.connect_export("host1", "vm"):
+                assert "--old-replica unit0" in cluster.run_command("recover", check=False)
+                destroy_servers(cluster)
+                assert restore_backup(cluster, backup_path + ".earlier", *flags)
+            return any(read_first_block(cluster))
         destroy_servers(cluster)
         if not any(restore_backup(cluster, backup_path, *attempt) for attempt in ((), flags, (*flags, "--accept-data-loss"))):
             return True

@@ -50,8 +50,7 @@ def reproduce_fault(is_control):
     with Cluster("--units=1", "--hosts=2", "--unit-size=1GiB") as cluster:
         cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
             BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=128MiB", "--listen=127.0.0.1:3261", "--target-name", TARGET_NAME]}
-        cluster.start_node("target")
-        wait_until(lambda: "listening" in cluster.read_log("target", 50), 60)
+        cluster.start_listening_unit("target")
         threading.Thread(target=run_proxy, args=[socket.create_server(("127.0.0.1", 3260))], daemon=True).start()
         cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1/{TARGET_NAME}/0")
         cluster.run_command("unit", "drain", "unit0")

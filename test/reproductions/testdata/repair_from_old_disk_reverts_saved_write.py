@@ -27,7 +27,7 @@ def main(is_control):
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         handle, old_data, new_data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE), os.urandom(DATA_SIZE)
         handle.pwrite(old_data, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         time.sleep(15)  # A checkpoint passes the writes.
         servers = [name for name in cluster.nodes if name.startswith("server") and "--server-outage" in sys.argv]
         for name in servers:

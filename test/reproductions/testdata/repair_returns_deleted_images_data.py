@@ -35,7 +35,7 @@ def main(is_control):
             guest = cluster.connect_export("host0", "deleted")
             guest.pwrite(DELETED_BLOCK * 4096, 0, nbd.CMD_FLAG_FUA)
             guest.shutdown()
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         cluster.stop_node("unit0b", signal.SIGTERM)
         old_content = path.read_bytes()
         if not is_first_write:

@@ -11,10 +11,12 @@ import sys
 import time
 
 import nbd
-from cluster import GIB, MIB, Cluster
+from cluster import GIB, MIB, Cluster, wait_until, write_with_timeout
 from disaster import SERVERS, destroy_node, restore_backup
 from go_client import run_main
+from store_files import list_data_paths, read_stored_blocks
 
+UNSYNCED_BLOCK = b"unsynced" * 512
 OFFSETS = {"read": 32 * MIB, "zeroed": 33 * MIB, "trimmed": 34 * MIB}
 
 
@@ -31,16 +33,28 @@ def allocate_large_image(cluster):
     tool.shutdown()
 
 
+def write_without_commit(cluster, guest):
+    """The agent syncs by itself after 200 ms, so it reaches the unit only once it is cut off from the servers."""
+    def count_stored_blocks():
+        return sum(list(read_stored_blocks(path).values()).count(UNSYNCED_BLOCK) for path in list_data_paths(cluster.nodes["unit0"]))
+
+    guest.pwrite(bytes(4096), 0, nbd.CMD_FLAG_FUA)  # The agent logs in.
+    cluster.set_gate("host0", "units", True)
+    for offset in OFFSETS.values():
+        assert write_with_timeout(guest, UNSYNCED_BLOCK, offset, 60) == "ok"
+    cluster.set_gate("host0", "servers", True)
+    cluster.set_gate("host0", "units", False)
+    assert wait_until(lambda: count_stored_blocks() >= len(OFFSETS), 60)
+
+
 def reproduce_fault(is_control):
-    with Cluster("--units=1", "--hosts=3", "--unit-size=64GiB") as cluster:
+    with Cluster("--units=1", "--hosts=3", "--unit-size=64GiB", "--fault-injection") as cluster:
         backup_path = f"{cluster.directory}/metadata.backup"
         if "--zero" in sys.argv:
             allocate_large_image(cluster)
         cluster.run_command("image", "create", "vm", "--size=64MiB")
         guest = cluster.connect_export("host0", "vm//guest")
-        for offset in OFFSETS.values():
-            guest.pwrite(b"unsynced" * 512, offset)
-        time.sleep(0.03)
+        write_without_commit(cluster, guest)
         cluster.stop_node("host0")
         tool = cluster.connect_export("host1", "vm", 60)
         expected = read_blocks(tool)

@@ -43,7 +43,7 @@ def restart_target(cluster, swaps_disks):
     if swaps_disks:
         for source, destination in ("san0", "previous"), ("spare", "san0"), ("previous", "spare"):
             os.rename(f"{cluster.directory}/{source}", f"{cluster.directory}/{destination}")
-    cluster.start_node("target")
+    cluster.start_listening_unit("target")
     time.sleep(2)
 
 
@@ -53,7 +53,7 @@ def reproduce_fault(is_control):
         backup_path = f"{cluster.directory}/metadata.backup"
         cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
             BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/san0", "--size=64MiB", "--listen=127.0.0.1:3260", "--target-name", TARGET_NAME]}
-        cluster.start_node("target")
+        cluster.start_listening_unit("target")
         time.sleep(2)
         cluster.run_command("unit", "add", "san0", "--url", f"iscsi://127.0.0.1/{TARGET_NAME}/0")
         cluster.run_command("unit", "drain", "unit0")

@@ -14,22 +14,6 @@ FIRST_IMAGE = "root" if IS_CONTROL else "metadata"
 WRITE_SCRIPT = "dd if=/dev/zero of=/dev/vdb bs=4096 count=1 oflag=direct 2> /dev/null && echo saved || echo failed"
 
 
-def plug_disk(guest, socket_path):
-    address = {"type": "unix", "data": {"path": socket_path}}
-    guest.execute_command("chardev-add", {"id": "data", "backend": {"type": "socket", "data": {"addr": address, "server": False}}})
-    guest.execute_command("device_add", {"driver": "vhost-user-blk-pci", "id": "data", "chardev": "data"})
-
-
-def remove_chardev(guest) -> bool:
-    """Return False while the unplugged device still holds its chardev."""
-    try:
-        guest.execute_command("chardev-remove", {"id": "data"})
-    except RuntimeError as error:
-        assert "is busy" in str(error), error
-        return False
-    return True
-
-
 def write_disk(guest):
     assert wait_until(lambda: "vdb" in guest.run_script("ls /dev"), 30)
     return guest.run_script(WRITE_SCRIPT)
@@ -40,17 +24,17 @@ def is_reproduced():
         for image in (FIRST_IMAGE, "data"):
             cluster.run_command("image", "create", image, "--size=64MiB")
         source = Machine(cluster, format_vhost_disk(cluster.attach_image("host0", FIRST_IMAGE)))
-        plug_disk(source, cluster.attach_image("host0", "data"))
+        source.plug_vhost_disk(cluster.attach_image("host0", "data"))
         assert write_disk(source) == "saved"
         source.execute_command("device_del", {"id": "data"})
         assert wait_until(lambda: "vdb" not in source.run_script("ls /dev"), 30)
-        assert wait_until(lambda: remove_chardev(source), 30)
+        assert wait_until(source.remove_chardev, 30)
         guest = Machine(cluster, format_vhost_disk(cluster.attach_image("host1", FIRST_IMAGE)), is_incoming=True)
         source.start_migration(guest, 8 << 30)
         assert source.finish_migration(guest) == "completed"
         source.kill()
         time.sleep(3)
-        plug_disk(guest, cluster.attach_image("host1", "data"))
+        guest.plug_vhost_disk(cluster.attach_image("host1", "data"))
         guest.execute_command("cont")
         result = write_disk(guest)
         print(cluster.read_log("host1", 2), "the write:", result)

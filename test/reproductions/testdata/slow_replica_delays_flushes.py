@@ -1,15 +1,14 @@
 #!/usr/bin/python3
-"""A replica whose disk takes 3 s per sync stays in sync, so every flush takes as long, although its mirror is fast.
+"""A replica whose disk takes 3 s per sync stays in sync, so every flush takes as long, although its peer is fast.
 
-Steps: delay each fsync and fdatasync of the primary by 3 s (strace); a guest writes with FUA for 25 s.
+Steps: delay each fsync and fdatasync of the secondary by 3 s (strace); a guest writes with FUA for 25 s.
 Expected: the last write takes less than the delay. --control leaves the delay out.
 """
-import subprocess
 import time
 
 import nbd
 from cluster import Cluster
-from go_client import run_main
+from load import delay_disk, get_peer_name, run_main
 
 DELAY_SECONDS = 3
 
@@ -22,9 +21,7 @@ def main(is_control):
         if not cluster.wait_for_health():
             raise RuntimeError("the cluster is not healthy")
         if not is_control:
-            cluster.children.append(subprocess.Popen([
-                "strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", f"inject=fsync,fdatasync:delay_enter={DELAY_SECONDS}s",
-                "-p", str(cluster.nodes[cluster.find_primary()]["pid"])]))
+            delay_disk(cluster, get_peer_name(cluster.find_primary()), DELAY_SECONDS * 1000, "fsync,fdatasync")
         deadline = time.monotonic() + 25
         while (start_time := time.monotonic()) < deadline:
             guest.pwrite(b"2" * 4096, 0, nbd.CMD_FLAG_FUA)

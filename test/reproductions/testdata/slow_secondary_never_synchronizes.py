@@ -10,7 +10,7 @@ import time
 
 import nbd
 from cluster import Cluster
-from go_client import run_main
+from load import delay_disk, run_main
 
 DELAY_SECONDS = next((float(argument[8:]) for argument in sys.argv if argument.startswith("--delay=")), 4)
 
@@ -20,12 +20,10 @@ def main(is_control):
         cluster.run_command("image", "create", "vm", "--size=16MiB")
         guest = cluster.connect_export("host0", "vm")
         guest.pwrite(b"1" * 4096, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         mirror_address = cluster.query_json("status")["units"][0]["replicas"][1]["mirror_address"]
         if not is_control:
-            cluster.children.append(subprocess.Popen([
-                "strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync",
-                "-e", f"inject=fsync,fdatasync:delay_enter={int(DELAY_SECONDS * 1000)}ms", "-p", str(cluster.nodes["unit0b"]["pid"])]))
+            delay_disk(cluster, "unit0b", int(DELAY_SECONDS * 1000), "fsync,fdatasync")
         time.sleep(1)
 
         def count_synchronizations():

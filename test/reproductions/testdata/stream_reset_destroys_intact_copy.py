@@ -30,7 +30,7 @@ def main(is_control):
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         handle, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
         handle.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         mirror_address = cluster.query_json("status")["units"][0]["replicas"][1]["mirror_address"]
         time.sleep(5)
         for offset in range(0, DATA_SIZE, MIB):

@@ -20,7 +20,7 @@ PORTAL, TARGET_NAME = "127.0.0.1:3260", "iqn.2027-01.test.example:san0"
 def start_target(cluster, disk_name):
     cluster.nodes["target"] = {"log": f"{cluster.directory}/target.log", "argv": [
         BINARY, "unit", "--standalone", "--dir", f"{cluster.directory}/{disk_name}", "--size", "1GiB", "--listen", PORTAL, "--target-name", TARGET_NAME]}
-    cluster.start_node("target")
+    cluster.start_listening_unit("target")
     time.sleep(2)
 
 

@@ -32,7 +32,7 @@ def main(is_control):
         cluster.run_command("image", "create", "vm", f"--size={DATA_SIZE}")
         guest, data = cluster.connect_export("host0", "vm"), os.urandom(DATA_SIZE)
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         primary = cluster.nodes["unit0a"]
         wait_for_destaging(primary, data)
         offsets = [] if is_ring(primary) else [offset for offset in list_table_sectors(primary, "index") if offset % 2048 == 0]

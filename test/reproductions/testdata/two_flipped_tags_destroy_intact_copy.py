@@ -28,7 +28,7 @@ def main(is_control):
         guest.pwrite(os.urandom(DATA_SIZE), 0, nbd.CMD_FLAG_FUA)
         old_content = path.read_bytes()
         guest.pwrite(data, 0, nbd.CMD_FLAG_FUA)
-        assert cluster.wait_for_health() and cluster.find_primary() == "unit0a"
+        cluster.make_primary("unit0a")
         time.sleep(15)  # A checkpoint passes the writes.
         for name in ("unit0b", "unit0a"):
             cluster.stop_node(name, signal.SIGTERM)

@@ -153,7 +153,7 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 	input := metadata.RestoreInput{Term: p.Term, HighestKey: p.HighestKey, Units: map[base.UnitID]metadata.RestoredUnit{}}
 	for id, unit := range p.present {
 		restored := metadata.RestoredUnit{Replicas: unit.Replicas, Mirror: unit.Mirror, IsRemoved: unit.isRemoved(), IsOld: unit.Found.IsOld, LastChecksum: unit.lastChecksum}
-		restored.LogEnd = unit.end
+		restored.LogEnd, restored.Witnesses = unit.end, p.FindWitnesses(unit.Unit, restored.IsOld)
 		for _, record := range unit.records {
 			resolved := record.ResolveUnits(ids)
 			resolved.IsUndated = record.Sequence < unit.countedEnd && !record.IsOpen()

@@ -23,7 +23,7 @@ func TestRestoreOfAnOldBackupLeavesAZeroingBudget(t *testing.T) {
 		for sequence := range uint64(600) {
 			copy(device.data[reuselog.GetRecordOffset(unit, sequence):], reuselog.Record{Sequence: sequence}.Encode())
 		}
-		plan, err := NewPlanner(&survey.Survey{Base: state, Units: []*survey.Unit{{Unit: unit, Device: device}}}).MakePlan(t.Context())
+		plan, err := NewPlanner(&survey.Survey{Base: state, Latest: state, Units: []*survey.Unit{{Unit: unit, Device: device}}}).MakePlan(t.Context())
 		require.NoError(t, err)
 		state = plan.State
 		if !reuselog.HasRecordBudget(state, state.ListUnits()[0], reuselog.OpenRecordShare, now) {

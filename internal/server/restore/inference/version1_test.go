@@ -33,7 +33,7 @@ func mustExecute[Result any](t *testing.T, state *metadata.State, command metada
 func TestBackupOfVersion1NeedsAFlagIfAnotherUnitHasLaterData(t *testing.T) {
 	const unitSize = 8 << 20
 	backup := metadata.NewVersion1State()
-	s := &survey.Survey{Base: backup, Term: metadata.RestoreTermGap, History: base.NewSuccessorHistory()}
+	s := &survey.Survey{Base: backup, Latest: backup, Term: metadata.RestoreTermGap, History: base.NewSuccessorHistory()}
 	mustExecute(t, backup, metadata.BeginTerm{Term: 1})
 	addUnit := func(name string) (data []byte) {
 		id := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: name, Size: unitSize}, Replicas: []metadata.Replica{{}}}).ID
@@ -72,7 +72,7 @@ func TestThirdPartyUnitThatMayHaveAnotherUserIsARisk(t *testing.T) {
 		mustExecute(t, backup, metadata.RaiseClusterVersion{Version: test.version})
 		unit := mustExecute(t, backup, metadata.AddUnit{UnitSpec: metadata.UnitSpec{Name: "san0", Size: 1 << 20, ThirdParty: true}, Replicas: []metadata.Replica{{}}})
 		surveyed := &survey.Unit{Unit: unit, Device: memoryDevice{data: make([]byte, 2<<20)}, Found: survey.Inspection{Term: test.keyTerm}}
-		plan, err := NewPlanner(&survey.Survey{Base: backup, Units: []*survey.Unit{surveyed}}).MakePlan(t.Context())
+		plan, err := NewPlanner(&survey.Survey{Base: backup, Latest: backup, Units: []*survey.Unit{surveyed}}).MakePlan(t.Context())
 		require.NoError(t, err)
 		if len(plan.Risks) > 0 != test.isRisk {
 			t.Errorf("%s: the risks are %v, expected isRisk = %v", name, plan.Risks, test.isRisk)
@@ -95,7 +95,7 @@ func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 	device := memoryDevice{data: slices.Concat(make([]byte, unitSize), record.Encode(), make([]byte, reuselog.MaxReadSize))}
 	for term, expectedCount := range map[base.Term]int{1: 0, 2: 1, metadata.RestoreTermGap + 1: 0, metadata.RestoreTermGap + 2: 1} {
 		unit := &survey.Unit{Unit: backup.ListUnits()[0], Device: device, Found: survey.Inspection{Term: term}}
-		plan, err := NewPlanner(&survey.Survey{Base: backup, Units: []*survey.Unit{unit}}).MakePlan(t.Context())
+		plan, err := NewPlanner(&survey.Survey{Base: backup, Latest: backup, Units: []*survey.Unit{unit}}).MakePlan(t.Context())
 		require.NoError(t, err)
 		if len(plan.Risks) != expectedCount {
 			t.Errorf("with term %d on the unit the risks are %v, expected %d", term, plan.Risks, expectedCount)
@@ -105,7 +105,7 @@ func TestUnconfirmedAllocationIsARiskAfterALaterLeader(t *testing.T) {
 
 func TestRestoreKeepsTheVersionOfItsUnits(t *testing.T) {
 	unit := &survey.Unit{IsLeftOut: true, Found: survey.Inspection{Versions: []base.ClusterVersion{base.MinClusterVersion}}}
-	s := &survey.Survey{Base: metadata.NewVersion1State(), Units: []*survey.Unit{unit}}
+	s := &survey.Survey{Base: metadata.NewVersion1State(), Latest: metadata.NewVersion1State(), Units: []*survey.Unit{unit}}
 	plan, err := NewPlanner(s).MakePlan(t.Context())
 	require.NoError(t, err)
 	if version := plan.State.GetClusterVersion(); version != base.MinClusterVersion {

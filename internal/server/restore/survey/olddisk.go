@@ -33,7 +33,7 @@ func checkDiskAge(unit metadata.Unit, replicaName string, status control.Status)
 // acceptOldDisks makes the replicas in OldReplicas usable, if only their age excludes them.
 func (d *replicatedDevice) acceptOldDisks() {
 	for _, r := range d.replicas {
-		if errors.Is(r.Failure, errOldDisk) && slices.Contains(d.OldReplicas, r.Name) {
+		if isOld := errors.Is(r.Failure, errOldDisk) || errors.Is(r.Failure, errSuperseded) && d.isOutdatedSlotCopy(r); isOld && slices.Contains(d.OldReplicas, r.Name) {
 			r.Failure, r.IsOld = nil, true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -60,5 +61,6 @@ func (s *Survey) BeginPlan() (Plan, error) {
 			err = errors.Join(err, credentialsErr)
 		}
 	}
+	plan.State.AwaitClientsOf(s.Latest, pki.AdminIdentity.Name)
 	return plan, err
 }

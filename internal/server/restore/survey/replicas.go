@@ -32,6 +32,8 @@ type replicatedDevice struct {
 	configured []metadata.Replica
 	// excluded are the units of the backup, if this is a later one. It can have the name and the addresses of one of them.
 	excluded []metadata.Unit
+	// slots are all those of the cluster, if this is a unit of the backup.
+	slots    []surveyedSlot
 	replicas []*surveyedReplica
 	newest   *surveyedReplica // nil if no replica is usable.
 }
@@ -87,7 +89,7 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 		unit.Designator, unit.Size = d.newest.status.Designator[:], reuselog.GetAllocatableSize(d.newest.status.SizeBytes)
 	}
 	epoch := max(unit.Mirror.Epoch, newestEpoch, 1)
-	unit.Replicas = d.selectMembers(unit.Replicas)
+	unit.Replicas = d.followReplacements(*unit, d.selectMembers(unit.Replicas))
 	if epoch > 1 || newestEpoch > 0 || len(unit.Replicas) > 1 {
 		epoch += restoreEpochGap
 	}
@@ -96,8 +98,14 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 }
 
 func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit) {
+	if slices.ContainsFunc(d.configured, func(address metadata.Replica) bool {
+		slot, _ := d.findSlot(address.Name)
+		return slot.record.Name != "" && (slot.record.State != metadata.SlotAssigned || slot.record.Unit != unit.ID)
+	}) {
+		d.configured = nil // The configuration names the first pair for ever.
+	}
 	var group sync.WaitGroup
-	for _, address := range slices.Concat(unit.Replicas, d.configured) {
+	for _, address := range slices.Concat(unit.Replicas, d.configured, d.listSlotCopies(unit)) {
 		if slices.ContainsFunc(d.replicas, func(r *surveyedReplica) bool { return r.Replica == address }) {
 			continue
 		}
@@ -238,7 +246,7 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	case r.Failure == nil && !r.status.Mirror.IsResynchronizing &&
 		(precedesRestore(r.status.Mirror.Epoch, newest.Mirror.Epoch) || !isRelated([]base.History{r.status.History}, []base.History{newest.History})):
 		return "was left out by an earlier restore"
-	case isUnreplacedPrimary(newest.Mirror):
+	case isUnreplacedPrimary(newest.Mirror), d.hasLeftPair(r):
 		return ""
 	case r.status == nil:
 		if slices.ContainsFunc(d.replicas, func(other *surveyedReplica) bool { return other.Name == r.Name && other.status != nil }) {

@@ -22,13 +22,17 @@ type Config struct {
 	units.Config
 	// OldReplicas are those that a restore may use although their disks lack saved writes.
 	OldReplicas []string
+	// Machines are those of the server's configuration.
+	Machines []config.Machine
 }
 
 // Survey is a restore's view of the units. It runs without Raft. Nothing but
 // TakeOver changes a unit, so a restore that is refused leaves the old cluster usable.
 type Survey struct {
 	// Base is the state to restore, from an archive or a backup. The comments call either the backup.
-	Base    *metadata.State
+	Base *metadata.State
+	// Latest is Base, unless the operator prefers that to a later archive.
+	Latest  *metadata.State
 	Units   []*Unit
 	History base.History
 	Term    base.Term
@@ -85,7 +89,7 @@ func (c Config) Begin(ctx context.Context, backup *metadata.State, configured []
 	if err != nil {
 		return nil, err
 	}
-	s := &Survey{Base: backup, Term: backup.Term(), Units: c.listCandidates(backup, units, configured)}
+	s := &Survey{Base: backup, Latest: backup, Term: backup.Term(), Units: c.listCandidates(backup, units, configured, c.pollSlots(ctx, backup))}
 	err = inspectUnits(ctx, s.Units)
 	var readded []*Unit
 	for _, unit := range s.Units {
@@ -134,7 +138,7 @@ func inspectUnits(ctx context.Context, units []*Unit) error {
 	return group.Wait()
 }
 
-func (c Config) listCandidates(backup *metadata.State, known []metadata.Unit, configured []config.LogicalUnit) (candidates []*Unit) {
+func (c Config) listCandidates(backup *metadata.State, known []metadata.Unit, configured []config.LogicalUnit, slots []surveyedSlot) (candidates []*Unit) {
 	configuredReplicas := map[string][]metadata.Replica{}
 	for _, settings := range configured {
 		for _, replica := range settings.Replicas {
@@ -147,6 +151,8 @@ func (c Config) listCandidates(backup *metadata.State, known []metadata.Unit, co
 		replicated := &replicatedDevice{Config: c, backupHistory: backup.GetHistory(), configured: configuredReplicas[unit.Name]}
 		if unit.ID == 0 {
 			replicated.excluded = backup.ListUnits()
+		} else {
+			replicated.slots = slots
 		}
 		candidate := &Unit{Unit: unit, Device: replicated}
 		if unit.ThirdParty {

@@ -217,10 +217,20 @@ func (r *Reference) RemoveLayer(handle base.LayerHandle, ranges []base.DeviceRan
 // CopyHome implements layer.Volume.
 func (r *Reference) CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, _ layer.AbortCheck) error {
 	defer r.lock()()
+	return r.copyBlocks(handle, listBlocks(ranges...))
+}
+
+// CopyChanges implements layer.Volume.
+func (r *Reference) CopyChanges(handle base.LayerHandle, ranges []base.DeviceRange, _ layer.AbortCheck) error {
+	defer r.lock()()
+	return r.copyBlocks(handle, slices.DeleteFunc(listBlocks(ranges...), func(block base.DeviceOffset) bool { return r.findVersion(handle, block) == nil }))
+}
+
+func (r *Reference) copyBlocks(handle base.LayerHandle, blocks []base.DeviceOffset) error {
 	if err := r.checkHandle(handle); err != nil {
 		return err
 	}
-	for _, block := range listBlocks(ranges...) {
+	for _, block := range blocks {
 		if found := r.findVersion(handle, block); found != nil {
 			if found != r.layers[handle].blocks[block] {
 				return fmt.Errorf("%w: layer %d inherits offset %d", layer.ErrConflict, handle, block)

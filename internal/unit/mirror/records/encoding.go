@@ -20,12 +20,14 @@ import (
 // In the payload of a stream.TypeRecord, each change has a header. A write's block follows its header.
 const changeHeaderSize = 24
 
+// The record of a write fits one frame, with space for the header of its message.
+const _ uint = stream.MaxUnsplitSize - (ring.MaxWriterChanges+1)*changeHeaderSize - ring.MaxWriterChanges*base.BlockSize - changeHeaderSize
+
 var byteOrder = binary.BigEndian
 
 // appendRecord encodes record as a stream.TypeRecord.
 func appendRecord(buffer []byte, record ring.Record) []byte {
-	payloadSize := len(record.Changes)*changeHeaderSize + measureData(record.Changes)
-	buffer = (&stream.Message{Type: stream.TypeRecord, Value: uint64(record.Sequence)}).AppendHeader(buffer, payloadSize)
+	buffer = (&stream.Message{Type: stream.TypeRecord, Value: uint64(record.Sequence)}).AppendHeader(buffer, measurePayload(record.Changes))
 	for index := range record.Changes {
 		change := &record.Changes[index]
 		buffer = byteOrder.AppendUint16(buffer, uint16(change.Kind))
@@ -38,6 +40,10 @@ func appendRecord(buffer []byte, record ring.Record) []byte {
 		}
 	}
 	return buffer
+}
+
+func measurePayload(changes []ring.Change) int {
+	return len(changes)*changeHeaderSize + measureData(changes)
 }
 
 // measureData returns the bytes of the blocks that changes write.

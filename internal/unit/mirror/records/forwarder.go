@@ -22,7 +22,7 @@ const (
 	deliveryNone delivery = iota
 	// deliveryOptional sends them without ever waiting, and becomes deliveryNone at maxCatchUpBacklog.
 	deliveryOptional
-	// deliveryRequired makes changes wait for room in the stream. It is final.
+	// deliveryRequired makes changes wait for buffer space in the stream. It is final.
 	deliveryRequired
 )
 
@@ -51,16 +51,19 @@ func (w *watch) noteChange(extent base.DeviceRange) {
 }
 
 // forwardRecord observes the primary's store.
-func (f *forwarder) forwardRecord(record ring.Record) {
+func (f *forwarder) forwardRecord(record ring.Record) (finish func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	encode := func(buffer []byte) []byte { return appendRecord(buffer, record) }
-	switch {
-	case f.delivery == deliveryRequired:
-		f.outbox.EnqueueEncoded(encode)
-	case f.delivery == deliveryNone || !f.outbox.TryEnqueueEncoded(maxCatchUpBacklog, encode):
+	var reservation stream.Reservation
+	hasRoom := f.delivery == deliveryRequired
+	if hasRoom {
+		reservation = f.outbox.Reserve(measurePayload(record.Changes))
+	} else if f.delivery == deliveryOptional {
+		reservation, hasRoom = f.outbox.TryReserve(maxCatchUpBacklog, measurePayload(record.Changes))
+	}
+	if !hasRoom {
 		f.delivery = deliveryNone
-		return // No watch notes it: the secondary needs some version of each block that is being copied.
+		return nil // No watch notes it: the secondary needs some version of each block that is being copied.
 	}
 	f.lastSent = record.Sequence
 	for _, w := range f.watches {
@@ -68,6 +71,11 @@ func (f *forwarder) forwardRecord(record ring.Record) {
 			w.noteChange(store.GetChangeRange(change))
 		}
 	}
+	return func() { fillRecord(reservation, record) }
+}
+
+func fillRecord(reservation stream.Reservation, record ring.Record) {
+	reservation.Fill(func(buffer []byte) []byte { return appendRecord(buffer, record) })
 }
 
 // changeDelivery reports whether the delivery was expected, and in that case makes it next.
@@ -119,7 +127,8 @@ func (f *forwarder) sendCopies(w *watch, versions []ring.Change) (dataSize int) 
 		}
 	}
 	if len(copies) > 0 {
-		f.outbox.TryEnqueueEncoded(stream.UnlimitedBacklog, func(buffer []byte) []byte { return appendRecord(buffer, ring.Record{Changes: copies}) })
+		reservation, _ := f.outbox.TryReserve(stream.UnlimitedBacklog, measurePayload(copies))
+		fillRecord(reservation, ring.Record{Changes: copies})
 	}
 	return measureData(copies)
 }

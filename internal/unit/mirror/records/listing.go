@@ -27,7 +27,7 @@ type page struct {
 	end    base.DeviceOffset
 }
 
-// addRange ends the page before extent if there is no room for it.
+// addRange ends the page before extent if there is no space for it.
 func (p *page) addRange(extent base.DeviceRange) error {
 	switch count := len(p.ranges); {
 	case count > 0 && p.ranges[count-1].End == extent.Start:

@@ -60,6 +60,10 @@ func (r *Receiver) AnswerRequest(request stream.Message) (stream.Message, error)
 		return allocated.encode(), err
 	case request.Type == stream.TypeProgress:
 		return stream.Message{}, r.Log.SaveProgress(request.Offset, request.Value == 1)
+	case request.Type == stream.TypeDurable:
+		common := min(ring.Sequence(request.Value), r.Log.GetDurableHead().Sequence)
+		r.Log.RaiseMirroredSequence(common)
+		return stream.Message{Value: uint64(common)}, nil
 	default:
 		return stream.Message{}, fmt.Errorf("a request of type %d with %d bytes is malformed", request.Type, len(request.Payload))
 	}

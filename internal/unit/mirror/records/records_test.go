@@ -35,7 +35,7 @@ func describeSent(t *testing.T, initial delivery, send func(*forwarder)) (descri
 	f := &forwarder{outbox: stream.NewOutbox(own), delivery: initial, lastSent: 10}
 	send(f)
 	f.outbox.Enqueue(stream.Message{Type: stream.TypeConfirm})
-	f.outbox.WakeSender()
+	f.outbox.SendBacklog()
 	go f.outbox.RunSender(nil)
 	for {
 		message, err := peer.Reader.ReadMessage()
@@ -59,7 +59,9 @@ func TestCopyIsDroppedOnlyIfTheRecordThatOvertookItWasSent(t *testing.T) {
 		actual := describeSent(t, initial, func(f *forwarder) {
 			w, stop := f.startWatch([]base.DeviceRange{newBlockRange(4, 3)})
 			defer stop()
-			f.forwardRecord(ring.Record{Head: ring.Head{Sequence: 11}, Changes: []ring.Change{newWrite(5, 11)}})
+			if finish := f.forwardRecord(ring.Record{Head: ring.Head{Sequence: 11}, Changes: []ring.Change{newWrite(5, 11)}}); finish != nil {
+				defer finish() // The record keeps its position before the copies.
+			}
 			f.sendCopies(w, []ring.Change{newWrite(4, 3), newWrite(5, 3), newWrite(6, 3)})
 		})
 		if !slices.Equal(actual, expected) {

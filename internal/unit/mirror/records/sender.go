@@ -13,16 +13,19 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
 	// progressInterval bounds the work that an interrupted catch-up repeats.
 	progressInterval = time.Second
+	// durableInterval bounds how long before the end of a stream a change counts as one that the secondary may lack.
+	durableInterval = 200 * time.Millisecond
 	// minPassDuration is how long a pass continues although the secondary has stopped getting new records.
 	minPassDuration = 10 * time.Second
 )
 
-// errPassAbandoned ends a pass early, so that the changes which the next has to copy do not pile up.
+// errPassAbandoned ends a pass early, so that the changes which the next has to copy do not accumulate.
 var errPassAbandoned = errors.New("the secondary no longer gets new records")
 
 // RepairOutcome is the result of SenderOptions.RepairBlock.
@@ -110,10 +113,28 @@ func (s *Sender) RunPass(ctx context.Context) error {
 }
 
 // RequireRecords reports whether the secondary has been sent every record since RunPass began, and thus
-// all data. If so, changes wait for room in the stream from now on. Otherwise another pass is needed.
+// all data. If so, changes wait for buffer space in the stream from now on. Otherwise another pass is needed.
 func (s *Sender) RequireRecords() bool {
 	return s.forwarder.changeDelivery(deliveryOptional, deliveryRequired)
 }
+
+// ShareDurableSequence tells both stores, once RequireRecords has succeeded, which changes each has durably. It returns when ctx or the stream ends.
+func (s *Sender) ShareDurableSequence(ctx context.Context) {
+	var shared ring.Sequence
+	for wait.Sleep(ctx, durableInterval) {
+		if durable := s.options.Log.GetDurableHead().Sequence; durable > shared {
+			reply, err := s.options.Call(stream.Message{Type: stream.TypeDurable, Value: uint64(durable)})
+			if err != nil {
+				return
+			}
+			shared = ring.Sequence(reply.Value)
+			s.options.Log.RaiseMirroredSequence(shared)
+		}
+	}
+}
+
+// IsDelivering reports whether the secondary has been sent every record since RunPass began.
+func (s *Sender) IsDelivering() bool { return s.forwarder.isDelivering() }
 
 // Detach stops sending new records. After RequireRecords, the stream must have ended.
 func (s *Sender) Detach() {

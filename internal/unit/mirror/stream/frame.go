@@ -79,7 +79,7 @@ func (w *frameWriter) writeFrames(plaintext []byte) error {
 		binary.BigEndian.PutUint32(w.header[:], uint32(len(sealed)))
 		w.buffers = [...][]byte{w.header[:], sealed}
 		err = w.writeBuffers(w.buffers[:])
-		if err != nil {
+		if err != nil || length == len(plaintext) { // Socket.finishWrite may still need the last tag.
 			return err
 		}
 		*tag, plaintext = nextPlaintext, plaintext[length:]

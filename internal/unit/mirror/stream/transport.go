@@ -47,6 +47,14 @@ type Socket struct {
 	closeCause          atomic.Pointer[error]
 	closeOnce           sync.Once
 	closed              chan struct{}
+	write               writeState // Owned by the one writer.
+}
+
+// writeState is that of runWithoutBlocking.
+type writeState struct {
+	mustNotBlock bool
+	unsent       [][]byte
+	err          error
 }
 
 // NewSocket takes over conn. gate is optional.
@@ -110,10 +118,18 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	count, err := s.reader.Read(buffer)
 	s.isReceiving.Store(false)
 	s.gate.Wait(s.closed)
-	if cause := s.closeCause.Load(); err != nil && cause != nil {
-		err = *cause
+	if err != nil {
+		err = s.getCloseCause(err)
 	}
 	return count, err
+}
+
+// getCloseCause returns the argument of CloseWithCause, or else fallback.
+func (s *Socket) getCloseCause(fallback error) error {
+	if cause := s.closeCause.Load(); cause != nil {
+		return *cause
+	}
+	return fallback
 }
 
 func (s *Socket) Write(data []byte) (int, error) {
@@ -122,8 +138,31 @@ func (s *Socket) Write(data []byte) (int, error) {
 }
 
 func (s *Socket) writeBuffers(buffers [][]byte) error {
-	s.gate.Wait(s.closed)
-	return s.raw.WriteBuffers(buffers)
+	var err error
+	switch {
+	case !s.write.mustNotBlock:
+		s.gate.Wait(s.closed)
+		return s.raw.WriteBuffers(buffers)
+	case !s.gate.IsHeld():
+		buffers, err = s.raw.TryWriteBuffers(buffers)
+	}
+	s.write.unsent = buffers
+	return err
+}
+
+// runWithoutBlocking calls send, which makes one call of writeBuffers. If it returns false, finishWrite has to follow.
+func (s *Socket) runWithoutBlocking(send func() error) (isComplete bool) {
+	s.write = writeState{mustNotBlock: true}
+	s.write.err = send()
+	s.write.mustNotBlock = false
+	return s.write.err == nil && len(s.write.unsent) == 0
+}
+
+func (s *Socket) finishWrite() error {
+	if s.write.err != nil {
+		return s.write.err
+	}
+	return s.writeBuffers(s.write.unsent)
 }
 
 // Close may be called repeatedly.
@@ -210,7 +249,6 @@ func NewCleartextTransport(socket *Socket, peerName string) Transport {
 		return buffer[:count], err
 	}
 	return Transport{Socket: socket, PeerName: peerName, Reader: NewReader(readChunk), Send: func(messages []byte) error {
-		_, err := socket.Write(messages)
-		return err
+		return socket.writeBuffers([][]byte{messages})
 	}}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/fencefs/fencefs/internal/cpucache"
 )
 
 const (
@@ -34,9 +36,6 @@ func (e *engine) appendRecordLocked(record Record) {
 	}
 	frameStart := e.log.sealed
 	for index := range record.Changes {
-		e.log.blocks.prefetchWord(record.Changes[index].Block)
-	}
-	for index := range record.Changes {
 		change := &record.Changes[index]
 		number := cmp.Or(change.Number, record.Sequence, InitialSequence)
 		p, added := e.appendEntry(newEntry(change.Kind, change.Block, change.BlockCount, number, change.selectChecksum()))
@@ -62,7 +61,7 @@ func (e *engine) copyToSlot(p position, data []byte) {
 		return
 	}
 	if next := p + 1; next < e.log.limit {
-		prefetchMemory(&e.getSlotMemory(next)[0]) // It starts the page walk.
+		cpucache.PrefetchObject(&e.getSlotMemory(next)[0]) // It starts the page walk.
 	}
 	copyNonTemporal(e.getSlotMemory(p), data)
 }
@@ -122,6 +121,9 @@ func (e *engine) lockWithSpace(changes []Change) error {
 		if err == nil {
 			if err = e.lockWithSlots(len(changes)); err != nil {
 				return err
+			}
+			for index := range changes {
+				e.log.blocks.prefetchWord(changes[index].Block)
 			}
 			cost := e.computeUncoveredCost(changes)
 			if cost == 0 {

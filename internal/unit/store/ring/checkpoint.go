@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 )
 
 // checkpointer writes the copies of the checkpoint. They bypass the page cache, which can hold one that the disk
@@ -14,9 +13,29 @@ type checkpointer struct {
 	// files has a newest copy last. Only Open changes their order.
 	files [len(checkpointFileNames)]deviceFile
 
-	mutex  sync.Mutex
+	// annotations passes one to whoever writes the next checkpoint. Each takes two syncs in a row, and three others can be queued.
+	annotations chan annotationRequest
+
+	mutex  channelMutex
 	last   checkpointHeader
 	buffer []byte
+}
+
+// channelMutex has capacity 1. Unlike a sync.Mutex, it can be locked in a select statement.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
+// annotationRequest is a call of SetAnnotation that waits for another goroutine's checkpoint.
+type annotationRequest struct {
+	annotation []byte
+	result     chan error
+}
+
+func (h *checkpointHeader) setAnnotation(annotation []byte) {
+	h.AnnotationSize = uint32(len(annotation))
+	clear(h.Annotation[copy(h.Annotation[:], annotation):])
 }
 
 // loadNewest returns the newest intact copy.
@@ -106,10 +125,14 @@ func (e *engine) SetAnnotation(annotation []byte) error {
 	if _, err := Sync(e); err != nil {
 		return err
 	}
-	return e.writeCheckpoint(func(next *checkpointHeader) {
-		next.AnnotationSize = uint32(len(annotation))
-		clear(next.Annotation[copy(next.Annotation[:], annotation):])
-	})
+	c, request := &e.checkpoints, annotationRequest{annotation, make(chan error, 1)}
+	select {
+	case c.annotations <- request:
+		return <-request.result
+	case c.mutex <- struct{}{}:
+		defer c.mutex.Unlock()
+		return e.writeCheckpointLocked(func(next *checkpointHeader) { next.setAnnotation(annotation) })
+	}
 }
 
 // writeCheckpoint calls change, if any, with e.mutex held, and makes the resulting state
@@ -118,8 +141,25 @@ func (e *engine) writeCheckpoint(change func(*checkpointHeader)) error {
 	c := &e.checkpoints
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	select {
+	case request := <-c.annotations:
+		err := e.writeCheckpointLocked(func(next *checkpointHeader) {
+			if next.setAnnotation(request.annotation); change != nil {
+				change(next)
+			}
+		})
+		request.result <- err
+		return err
+	default:
+		return e.writeCheckpointLocked(change)
+	}
+}
+
+func (e *engine) writeCheckpointLocked(change func(*checkpointHeader)) error {
+	c := &e.checkpoints
 	next := checkpoint{checkpointHeader: c.last}
 	next.Generation++
+	next.Mirrored = Sequence(e.mirroredSequence.Load())
 
 	e.mutex.Lock()
 	if change != nil {

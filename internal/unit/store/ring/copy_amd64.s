@@ -1,7 +1,22 @@
 #include "textflag.h"
 
-// func copyNonTemporal(destination, source []byte)
-TEXT ·copyNonTemporal(SB), NOSPLIT, $0-48
+// func copyNonTemporalAVX512(destination, source []byte)
+TEXT ·copyNonTemporalAVX512(SB), NOSPLIT, $0-48
+	MOVQ destination_base+0(FP), DI
+	MOVQ source_base+24(FP), SI
+	MOVQ source_len+32(FP), CX
+
+loop:
+	VMOVDQU64 (SI), Z16 // Registers above 15 need no VZEROUPPER.
+	VMOVNTDQ  Z16, (DI)
+	ADDQ      $64, SI
+	ADDQ      $64, DI
+	SUBQ      $64, CX
+	JG        loop
+	RET
+
+// func copyNonTemporalSSE2(destination, source []byte)
+TEXT ·copyNonTemporalSSE2(SB), NOSPLIT, $0-48
 	MOVQ destination_base+0(FP), DI
 	MOVQ source_base+24(FP), SI
 	MOVQ source_len+32(FP), CX
@@ -24,10 +39,4 @@ loop:
 // func fenceNonTemporalStores()
 TEXT ·fenceNonTemporalStores(SB), NOSPLIT, $0-0
 	SFENCE
-	RET
-
-// func prefetchMemory(address *byte)
-TEXT ·prefetchMemory(SB), NOSPLIT, $0-8
-	MOVQ       address+0(FP), AX
-	PREFETCHT0 (AX)
 	RET

@@ -5,5 +5,3 @@ package ring
 func copyNonTemporal(destination, source []byte) { copy(destination, source) }
 
 func fenceNonTemporalStores() {}
-
-func prefetchMemory(*byte) {}

@@ -3,8 +3,18 @@ package ring
 import (
 	"errors"
 	"runtime/debug"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/cpucache"
+	"github.com/fencefs/fencefs/internal/yield"
+)
+
+// Background work never waits for tmpfs, so it yields after about 100 µs: that many blocks of destaging, or pages of a sweep.
+const (
+	transfersPerYield = 128
+	writesPerYield    = 32
 )
 
 // memoryDevice is a directory on tmpfs. It copies through shared mappings, because
@@ -14,7 +24,8 @@ type memoryDevice struct{ osDirectory }
 
 type memoryFile struct {
 	osFile
-	mapping []byte
+	mapping    []byte
+	writeCount atomic.Uint32
 }
 
 func (memoryDevice) isMapped() bool { return true }
@@ -28,7 +39,7 @@ func (d memoryDevice) openFile(name string, flags int, maxSize int64) (deviceFil
 	if err != nil {
 		return nil, errors.Join(opened.wrapError("mmap", err), opened.close())
 	}
-	return &memoryFile{opened, mapping}, nil
+	return &memoryFile{osFile: opened, mapping: mapping}, nil
 }
 
 func (memoryDevice) readBatch(transfers []transfer) {
@@ -42,8 +53,12 @@ func (memoryDevice) readBatch(transfers []transfer) {
 func (memoryDevice) writeBatch(transfers []transfer) {
 	const prefetchDistance = 2
 	for index := range transfers {
+		if index%transfersPerYield == 0 {
+			fenceNonTemporalStores()
+			yield.PollNetwork()
+		}
 		ahead := &transfers[min(index+prefetchDistance, len(transfers)-1)]
-		prefetchMemory(&ahead.file.(*memoryFile).mapping[ahead.offset])
+		cpucache.PrefetchObject(&ahead.file.(*memoryFile).mapping[ahead.offset])
 		next := &transfers[index]
 		file := next.file.(*memoryFile)
 		next.err = file.copyMapped(copyNonTemporal, file.mapping[next.offset:], next.buffer)
@@ -77,9 +92,12 @@ func (f *memoryFile) tryReadAt(buffer []byte, offset int64) bool {
 	return f.readAt(buffer, offset) == nil
 }
 
-func (f *memoryFile) startReadahead(offset, _ int64) { prefetchMemory(&f.mapping[offset]) }
+func (f *memoryFile) startReadahead(offset, _ int64) { cpucache.PrefetchObject(&f.mapping[offset]) }
 
 func (f *memoryFile) writeAt(data []byte, offset int64) error {
+	if f.writeCount.Add(1)%writesPerYield == 0 {
+		yield.PollNetwork()
+	}
 	return f.copyMapped(copyThroughCache, f.mapping[offset:], data)
 }
 

@@ -27,13 +27,14 @@ type SimulatedDisk struct {
 // AccessKind is the operation of a SimulatedAccess.
 type AccessKind uint8
 
-// The kinds of access. AccessAllocate includes the release of space.
+// The kinds of access. AccessAllocate includes the release of space, and AccessRemove is RemoveFiles.
 const (
 	AccessRead AccessKind = iota
 	AccessWrite
 	AccessAllocate
 	AccessWriteBack
 	AccessSync
+	AccessRemove
 )
 
 // SimulatedAccess describes one call of a SimulatedDisk. Offset and Length are in bytes, and 0 for AccessWriteBack and AccessSync.
@@ -78,6 +79,22 @@ func (d *SimulatedDisk) SetAvailableBytes(availableBytes uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.capacity = d.countUsedBlocks() + int(availableBytes/blockSize)
+}
+
+// GetAvailableBytes returns the free space.
+func (d *SimulatedDisk) GetAvailableBytes() uint64 { return d.measureAvailableBytes() }
+
+// RemoveFiles deletes every file, durably. No store may be open on the disk.
+func (d *SimulatedDisk) RemoveFiles() error {
+	if hook := d.accessHook.Load(); hook != nil && *hook != nil {
+		if err := (*hook)(SimulatedAccess{Kind: AccessRemove}); err != nil {
+			return err
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clear(d.files)
+	return nil
 }
 
 // IsEmpty reports whether the disk has no file.

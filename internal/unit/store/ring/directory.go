@@ -110,7 +110,7 @@ func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, record
 			reflected = min(reflected, address.getSectorPosition(page, sector))
 		}
 		if isLost && reflected > 0 {
-			records[index] = page.computeRecord(reflected, maxNumber)
+			records[index] = page.computeRecord(reflected, new(newLostRecord(reflected, maxNumber)), 0)
 		}
 		if rooted[index].position = records[index].position; records[index].position > root.position {
 			rooted[index].position = page.getRootedPosition()

@@ -73,6 +73,8 @@ type engine struct {
 	sweptRegionCount int
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
+
+	mirroredSequence atomic.Uint64 // See Store.RaiseMirroredSequence. It needs no mutex.
 	// damagedRegions may have a block without a valid entry.
 	damagedRegions roaring.Bitmap
 	flushWaiters   []FlushWaiter
@@ -156,8 +158,9 @@ func LimitAvailableBytes(availableBytes, usedBytes, spaceLimit uint64) uint64 {
 
 func (e *engine) Statistics() Statistics {
 	usedBytes, availableBytes := e.measureSpace()
+	_, segments := e.getLogSnapshot()
 	return Statistics{
-		UsedBytes: usedBytes, AvailableBytes: availableBytes,
+		UsedBytes: usedBytes, AvailableBytes: availableBytes, ReleasableBytes: uint64(len(segments.list)-minSegmentCount) * segmentStride,
 		SyncCount: e.syncCount.Load(), WrittenBytes: e.writtenBytes.Load(), RelocatedBytes: e.destagedBytes.Load(),
 	}
 }

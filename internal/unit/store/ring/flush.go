@@ -52,6 +52,13 @@ func (e *engine) Flush(waiter FlushWaiter) (base.FlushCounter, bool) {
 // maxCommitCount commits are in flight at a time, so that a flush rarely waits for a commit that it is not part of.
 const maxCommitCount = 3
 
+const (
+	// serialCommitDepth is the depth of destaging from which small commits run one at a time.
+	serialCommitDepth = 8
+	// largeCommitSlotCount slots take a disk far longer than the requests of their commit.
+	largeCommitSlotCount = 256
+)
+
 // commitQueue orders the commits in flight. engine.mutex guards it.
 type commitQueue struct {
 	// submitted is the end of the frames that commits have taken.
@@ -67,6 +74,18 @@ func (e *engine) startFlushers() {
 	}
 }
 
+// isCommitDue reports whether a flusher has work. While destaging falls behind, it needs the disk's requests,
+// so a small commit waits for the one in flight, whose flusher then takes it. The caller holds e.mutex.
+func (e *engine) isCommitDue() bool {
+	log, queue := &e.log, &e.commits
+	start := max(queue.submitted, log.durable)
+	if len(e.flushWaiters) == 0 && (log.sealed == start || e.failure != nil) {
+		return false
+	}
+	return queue.endedCount == queue.startedCount || log.head-start >= largeCommitSlotCount ||
+		computeRoundDepth(log.limit-log.head, len(log.segments.list)) < serialCommitDepth
+}
+
 // runFlusher seals a frame only when it can write it, so that all flushes until then share one header and one sync.
 func (e *engine) runFlusher() {
 	var waiters []FlushWaiter
@@ -75,7 +94,7 @@ func (e *engine) runFlusher() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for {
-		for len(e.flushWaiters) == 0 && (e.log.sealed == max(queue.submitted, e.log.durable) || e.failure != nil) {
+		for !e.isCommitDue() {
 			if e.isClosing {
 				return
 			}

@@ -85,3 +85,29 @@ func TestPowerLossDuringConcurrentCommitsLosesNoSavedRecord(t *testing.T) {
 	require.NoError(t, s.getFailure())
 	recorder.verifyCrashes(s)
 }
+
+func TestSmallCommitsRunOneAtATimeWhileSlotsAreScarce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, release, results := newSimulatedStore(t), make(chan struct{}), make(chan error, 3)
+		s.saveUntil(s.log.limit - slotsPerSegment)
+		priorSyncCount := s.Statistics().SyncCount
+		s.disk.SetAccessHook(func(access SimulatedAccess) error {
+			if access.Kind == AccessWrite && access.FileName == logFileName {
+				<-release
+			}
+			return nil
+		})
+		for block := range BlockNumber(cap(results)) {
+			s.appendChange(ChangeWrite, block, 1)
+			s.Flush(FlushWaiterFunc(func(_ base.FlushCounter, err error) { results <- err }))
+			synctest.Wait()
+		}
+		close(release)
+		for range cap(results) {
+			require.NoError(t, <-results)
+		}
+		require.Equal(t, s.Statistics().SyncCount-priorSyncCount, 2)
+		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
+	})
+}

@@ -44,6 +44,7 @@ type checkpointHeader struct {
 	// See logCursors.
 	Tail, Swept, Durable     position
 	DurableHead              Head
+	Mirrored                 Sequence // See Store.RaiseMirroredSequence.
 	SegmentCount, ShardCount uint32
 	AnnotationSize           uint32
 	Annotation               [MaxAnnotationSize]byte

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	regionRecordSize       = 60
-	regionRecordsPerSector = 8
+	regionRecordSize       = 112
+	regionRecordsPerSector = 4
 	// regionsPerGroup regions have their records in one page of the directory.
 	regionsPerGroup = regionRecordsPerSector * sectorsPerPage
 	groupsPerShard  = regionsPerShard / regionsPerGroup
@@ -67,11 +67,21 @@ func (c *regionChecksums) computeParity() (parity Checksum) {
 	return parity
 }
 
-// correctOne replaces one wrong checksum among suspects. The parity of record gives the error, and its digest the block.
-func (c *regionChecksums) correctOne(record *regionRecord, suspects *blockSet) (isCorrected bool) {
-	difference := c.computeParity() ^ record.parity
+// checksumSummary is what a record keeps of a regionChecksums.
+type checksumSummary struct {
+	digest uint64
+	parity Checksum
+}
+
+func (c *regionChecksums) computeSummary() checksumSummary {
+	return checksumSummary{c.computeDigest(), c.computeParity()}
+}
+
+// correctOne replaces one wrong checksum among suspects. The parity of summary gives the error, and its digest the block.
+func (c *regionChecksums) correctOne(summary checksumSummary, suspects *blockSet) (isCorrected bool) {
+	difference := c.computeParity() ^ summary.parity
 	for index := range BlocksPerRegion {
-		if c[index] ^= difference; suspects.hasBlock(index) && c.computeDigest() == record.digest {
+		if c[index] ^= difference; suspects.hasBlock(index) && c.computeDigest() == summary.digest {
 			return true
 		}
 		c[index] ^= difference
@@ -85,17 +95,18 @@ type regionRecord struct {
 	position position
 	// maxNumber is at least each change number in the page, including those that are lost.
 	maxNumber Sequence
-	// digest and parity are those of the regionChecksums of the page.
-	digest          uint64
-	parity          Checksum
+	// checksumSummary is that of the page.
+	checksumSummary
 	hasInvalidBlock bool
 	// allocated has the blocks that are not holes.
 	allocated blockSet
+	recent    recentBlocks
 }
 
 // newLostRecord stands in for a record in a page whose last write had position latest. It accepts no older page of the table, and knows of no hole.
 func newLostRecord(latest position, maxNumber Sequence) regionRecord {
-	return regionRecord{position: latest, maxNumber: maxNumber, hasInvalidBlock: true, allocated: blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+	all := blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
+	return regionRecord{position: latest, maxNumber: maxNumber, hasInvalidBlock: true, allocated: all, recent: recentBlocks{blocks: all}}
 }
 
 // groupRecords are the content of a page of the directory.
@@ -113,11 +124,15 @@ func (g *groupRecords) encode(page []byte) {
 		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber)<<8)
 		byteOrder.PutUint64(encoded[16:], record.digest)
 		byteOrder.PutUint32(encoded[56:], uint32(record.parity))
+		byteOrder.PutUint64(encoded[60:], uint64(record.recent.floor))
+		byteOrder.PutUint64(encoded[68:], record.recent.summary.digest)
+		byteOrder.PutUint32(encoded[108:], uint32(record.recent.summary.parity))
 		if record.hasInvalidBlock {
 			encoded[8] = 1
 		}
 		for wordIndex, word := range record.allocated {
 			byteOrder.PutUint64(encoded[24+8*wordIndex:], word)
+			byteOrder.PutUint64(encoded[76+8*wordIndex:], record.recent.blocks[wordIndex])
 		}
 	}
 }
@@ -127,12 +142,18 @@ func (g *groupRecords) decode(page []byte) {
 		encoded := sliceRegionRecord(page, index)
 		g[index] = regionRecord{
 			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:]) >> 8),
-			digest: byteOrder.Uint64(encoded[16:]), parity: Checksum(byteOrder.Uint32(encoded[56:])), hasInvalidBlock: encoded[8] != 0,
+			checksumSummary: decodeChecksumSummary(encoded[16:], encoded[56:]), hasInvalidBlock: encoded[8] != 0,
+			recent: recentBlocks{floor: Sequence(byteOrder.Uint64(encoded[60:])), summary: decodeChecksumSummary(encoded[68:], encoded[108:])},
 		}
 		for wordIndex := range g[index].allocated {
 			g[index].allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])
+			g[index].recent.blocks[wordIndex] = byteOrder.Uint64(encoded[76+8*wordIndex:])
 		}
 	}
+}
+
+func decodeChecksumSummary(digest, parity []byte) checksumSummary {
+	return checksumSummary{byteOrder.Uint64(digest), Checksum(byteOrder.Uint32(parity))}
 }
 
 // groupRoot is the parent of a page of the directory, in the checkpoint.

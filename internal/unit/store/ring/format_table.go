@@ -1,5 +1,10 @@
 package ring
 
+import (
+	"math"
+	"math/bits"
+)
+
 const (
 	tableEntrySize        = 12
 	tableEntriesPerSector = BlocksPerRegion / sectorsPerPage
@@ -66,30 +71,58 @@ func (p tablePage) setRootedPosition(rooted position) {
 // restoreHoles makes the blocks [first, end) holes if they are in record. A page differs from its record
 // after an interrupted sweep, and the log may have been discarded since.
 func (p tablePage) restoreHoles(first, end int, record *regionRecord) {
-	for index := first; index < end; index++ {
-		if !record.allocated.hasBlock(index) && ChangeKind(p.sliceEntry(index)[0]) != ChangeDeallocate {
-			p.setVersions(index, 1, version{ChangeDeallocate, 0, record.maxNumber})
+	for sectorIndex := first / tableEntriesPerSector; sectorIndex*tableEntriesPerSector < end; sectorIndex++ {
+		start := sectorIndex * tableEntriesPerSector
+		differing := p.findAllocated(sectorIndex) &^ uint32(record.allocated[start/64]>>(start%64))
+		for ; differing != 0; differing &= differing - 1 {
+			if index := start + bits.TrailingZeros32(differing); first <= index && index < end {
+				p.setVersions(index, 1, version{ChangeDeallocate, 0, record.getNumberBound(index)})
+			}
 		}
 	}
 }
 
-// computeRecord returns the directory's record of a page that reflects every change before reflected.
-// No lost entry had a change number above lostBound.
-func (p tablePage) computeRecord(reflected position, lostBound Sequence) regionRecord {
-	record := regionRecord{position: reflected}
-	var checksums regionChecksums
-	for index := range BlocksPerRegion {
-		stored := p.getVersion(index)
-		if stored.kind != ChangeDeallocate {
-			record.allocated.addBlock(index)
-			checksums[index] = stored.checksum
-		}
-		if stored.number == MaxSequence {
-			stored.number = lostBound
-		}
-		record.maxNumber = max(record.maxNumber, stored.number)
-		record.hasInvalidBlock = record.hasInvalidBlock || stored.kind == ChangeInvalidate
+// sliceEntries returns the entries of one sector. Loops over them need no bounds checks.
+func (p tablePage) sliceEntries(sectorIndex int) *[tableEntriesPerSector * tableEntrySize]byte {
+	return (*[tableEntriesPerSector * tableEntrySize]byte)(sliceSector(p, sectorIndex)[sectorHeaderSize:])
+}
+
+// findAllocated returns a bit for each entry of a sector that is not a hole.
+func (p tablePage) findAllocated(sectorIndex int) (allocated uint32) {
+	entries := p.sliceEntries(sectorIndex)
+	for offset := len(entries) - tableEntrySize; offset >= 0; offset -= tableEntrySize {
+		allocated = allocated<<1 | (uint32(entries[offset]^byte(ChangeDeallocate))+math.MaxUint8)>>8 // No branch to mispredict.
 	}
-	record.digest, record.parity = checksums.computeDigest(), checksums.computeParity()
+	return allocated
+}
+
+// computeRecord returns the directory's record of a page that reflects every change before reflected.
+// previous bounds the change numbers of the lost entries. The mirror has every change up to mirrored.
+func (p tablePage) computeRecord(reflected position, previous *regionRecord, mirrored Sequence) regionRecord {
+	record, floor := regionRecord{position: reflected}, max(previous.recent.floor, mirrored)
+	var checksums regionChecksums
+	var maxNumber Sequence
+	for sectorIndex := range sectorsPerPage {
+		entries, allocated, start := p.sliceEntries(sectorIndex), p.findAllocated(sectorIndex), sectorIndex*tableEntriesPerSector
+		record.allocated[start/64] |= uint64(allocated) << (start % 64)
+		for index := range tableEntriesPerSector {
+			encoded := (*[tableEntrySize]byte)(entries[index*tableEntrySize:])
+			word := byteOrder.Uint64(encoded[:])
+			number := Sequence(word >> 8)
+			if number == MaxSequence {
+				number = previous.getNumberBound(start + index)
+			}
+			record.recent.blocks[start/64] |= uint64(floor-number) >> 63 << ((start + index) % 64) // It is set if number exceeds floor.
+			if maxNumber = max(maxNumber, number); ChangeKind(word) == ChangeInvalidate {
+				record.hasInvalidBlock = true
+			}
+			checksums[start+index] = Checksum(byteOrder.Uint32(encoded[8:]) & -(allocated >> index & 1))
+		}
+	}
+	record.maxNumber = maxNumber
+	record.checksumSummary, record.recent.floor = checksums.computeSummary(), min(floor, record.maxNumber)
+	if record.recent.blocks != (blockSet{}) {
+		record.recent.summary = checksums.selectBlocks(&record.recent.blocks).computeSummary()
+	}
 	return record
 }

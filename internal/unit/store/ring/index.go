@@ -3,7 +3,8 @@ package ring
 import (
 	"math/bits"
 	"slices"
-	"unsafe"
+
+	"github.com/fencefs/fencefs/internal/cpucache"
 )
 
 const (
@@ -67,7 +68,7 @@ func (x *indexPart) resize(wordCount int) {
 
 func (x *blockIndex) prefetchWord(block BlockNumber) {
 	part := x.getPart(block)
-	prefetchMemory((*byte)(unsafe.Pointer(&part.words[part.getHomeIndex(block)])))
+	cpucache.PrefetchObject(&part.words[part.getHomeIndex(block)])
 }
 
 // decodePosition returns the position of word, given one that is not before it.

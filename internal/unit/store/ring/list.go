@@ -94,12 +94,12 @@ func (c *changeCandidates) listChanges(source *engine, since Sequence, extent ba
 			err = nil
 		}
 		source.mutex.Lock()
-		lostBound := source.home.getOwner(region).getRecord(region).maxNumber
+		record := *source.home.getOwner(region).getRecord(region)
 		source.mutex.Unlock()
 		for err == nil && len(versions) > 0 {
 			change := mergeLeadingHoles(versions)
 			versions = versions[change.BlockCount:]
-			if change.Number > since && (change.Number != MaxSequence || lostBound > since) {
+			if change.Number > since && (change.Number != MaxSequence || record.getNumberBound(change.Block.indexInRegion()) > since) {
 				err = visit(change)
 			}
 		}

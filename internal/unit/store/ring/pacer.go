@@ -34,14 +34,16 @@ type pacer struct {
 	lastHead position
 }
 
-// selectDepth returns at least neededDepth, and doubles the depth for as long as nothing is appended.
-func (p *pacer) selectDepth(head position, neededDepth int) int {
-	if head != p.lastHead {
+// selectDepth returns at least neededDepth, and doubles the depth for as long as nothing is appended or read from the disk.
+func (p *pacer) selectDepth(head position, isReading bool, neededDepth int) int {
+	if head != p.lastHead || isReading {
 		p.depth, p.lastHead = 0, head
 	}
 	p.depth = max(neededDepth, min(2*p.depth, maxPacedDepth))
 	return p.depth
 }
+
+func (e *engine) isReadingDisk() bool { return len(e.diskReadSemaphore) > 0 }
 
 // pacedDevice runs the batches of destaging in parts.
 type pacedDevice struct {
@@ -62,7 +64,7 @@ func (d *pacedDevice) selectDepth() int {
 	if cursors.limit-cursors.head < computeFreeTarget(len(segments.list))/4 {
 		neededDepth = maxPacedDepth
 	}
-	return d.pacer.selectDepth(cursors.head, neededDepth)
+	return d.pacer.selectDepth(cursors.head, d.engine.isReadingDisk(), neededDepth)
 }
 
 func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {

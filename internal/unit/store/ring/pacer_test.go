@@ -23,12 +23,15 @@ func (r *batchRecorder) readBatch(transfers []transfer) {
 	r.afterBatch()
 }
 
-func TestDestagingDeepensOnlyWhenSlotsRunOutOrNothingIsWritten(t *testing.T) {
+func TestDestagingDeepensOnlyWhenSlotsRunOutOrTheStoreIsIdle(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		isWriting, isFull bool
-		expectedMaxSize   int
-	}{"busy": {true, false, minPacedDepth}, "idle": {false, false, aioQueueDepth}, "full": {true, true, aioQueueDepth}} {
+		isWriting, isReading, isFull bool
+		expectedMaxSize              int
+	}{
+		"writing": {true, false, false, minPacedDepth}, "reading": {false, true, false, minPacedDepth},
+		"idle": {false, false, false, aioQueueDepth}, "full": {true, true, true, aioQueueDepth},
+	} {
 		s := newSimulatedStore(t)
 		for block := BlockNumber(0); block < 2*BlocksPerRegion; block += 2 {
 			s.appendChange(ChangeWrite, block, 1)
@@ -39,6 +42,9 @@ func TestDestagingDeepensOnlyWhenSlotsRunOutOrNothingIsWritten(t *testing.T) {
 		recorder := &batchRecorder{device: s.disk, afterBatch: func() {}}
 		if s.destager.device.device = recorder; test.isWriting {
 			recorder.afterBatch = func() { s.RaiseFlushCounter(s.FlushCounter() + 1); syncStore(t, s) }
+		}
+		if test.isReading {
+			s.diskReadSemaphore <- struct{}{}
 		}
 		s.destageDurable()
 		if actual := slices.Max(recorder.sizes); min(actual, aioQueueDepth) != test.expectedMaxSize {

@@ -3,7 +3,7 @@ package ring
 import "time"
 
 const (
-	// minSegmentCount leaves room for destaging to run beside new writes.
+	// minSegmentCount leaves space for destaging to run beside new writes.
 	minSegmentCount = 8
 	// busySegmentCount is the size to which any sustained writes make the log grow, so that the syncs of rounds and sweeps are rare.
 	busySegmentCount = 64
@@ -16,9 +16,14 @@ const (
 	// A longer one destages less, but exceeds the range in which a disk with a write cache is fast (journal/decisions/ring-speed.md).
 	slotsPerLiveBlock = 3
 	// slotsPerSweptRegion more slots make the sweeps of a sparse working set rare, for each writes two pages per region.
-	slotsPerSweptRegion = 12
-	// fullDiskLogRatio is the size of the log over the stored data on a nearly full disk. With the table, a store then takes under 1.25 times its data.
-	fullDiskLogRatio = 0.19
+	slotsPerSweptRegion = 6
+	// mappedLogRatio is the size of a log on tmpfs over the stored data. With the table, a store then takes under 1.25 times its data.
+	mappedLogRatio = 0.19
+	// The log leaves minSpaceMargin bytes and a part in spaceMarginDivisor of the free space, for others to use while it shrinks.
+	minSpaceMargin     = 32 << 20
+	spaceMarginDivisor = 32
+	// An import makes the log grow to a part in importSpaceDivisor of the free space. Its blocks all go home, so a longer log only delays that.
+	importSpaceDivisor = 16
 
 	// maintenanceInterval is the longest time for which no checkpoint calls a flushed frame durable.
 	maintenanceInterval = time.Second
@@ -34,11 +39,15 @@ const (
 type logDemand struct {
 	// In bytes. freeSpace is the available space together with that of the log.
 	capacity, storedData, freeSpace uint64
+	// newData is the part of storedData that was first written since the last sweep.
+	newData uint64
 	// liveBlockCount counts the blocks whose current version is in the log.
 	liveBlockCount int
 	// sweptRegionCount counts the regions of the last sweep.
 	sweptRegionCount int
 	isIdle, isMapped bool
+	// isImporting says that most recent changes are first writes.
+	isImporting bool
 	// logRatio is Options.LogRatio.
 	logRatio float64
 }
@@ -50,23 +59,29 @@ type sizeRange struct {
 	mayRelocate bool
 }
 
-// computeSizeRange lets the log absorb the overwrites of its working set, but leaves half of the free space to others.
+// computeSizeRange lets the log absorb the overwrites of its working set, in nearly all of the free space.
+// First writes predict more, so it leaves up to half for those.
 func (d logDemand) computeSizeRange() sizeRange {
 	if d.isIdle {
 		return sizeRange{lower: minSegmentCount, upper: minSegmentCount}
 	}
 	freeSpace, storedData := float64(d.freeSpace), float64(d.storedData)
-	limit := min(max(freeSpace/2, min(fullDiskLogRatio*storedData, 0.8*freeSpace)), float64(d.capacity))
+	limit := min(max(freeSpace/2, freeSpace-freeSpace/spaceMarginDivisor-minSpaceMargin-4*float64(d.newData)), float64(d.capacity))
 	if d.isMapped { // The free space of tmpfs is not free memory.
-		limit = min(limit, max(fullDiskLogRatio*storedData, mappedSegmentCount*segmentStride))
+		limit = min(limit, max(mappedLogRatio*storedData, mappedSegmentCount*segmentStride))
 	}
 	if d.logRatio > 0 {
 		limit = min(limit, d.logRatio*storedData)
 	}
 	limitCount := int(min(limit/segmentStride, maxSegmentCount))
-	usefulCount := max(busySegmentCount, (d.liveBlockCount*slotsPerLiveBlock+d.sweptRegionCount*slotsPerSweptRegion)/slotsPerSegment)
+	sweepCount := d.sweptRegionCount * slotsPerSweptRegion / slotsPerSegment
+	usefulCount := max(busySegmentCount, d.liveBlockCount*slotsPerLiveBlock/slotsPerSegment+sweepCount)
+	lower := min(usefulCount, limitCount-limitCount/64)
+	if d.isImporting { // Sparse first writes still need the slots that last through their sweep.
+		lower = min(lower, max(busySegmentCount, sweepCount, int(freeSpace/importSpaceDivisor/segmentStride)))
+	}
 	return sizeRange{
-		lower: max(minSegmentCount, min(usefulCount, limitCount-limitCount/16)), upper: max(minSegmentCount, min(2*usefulCount, limitCount)),
+		lower: max(minSegmentCount, lower), upper: max(minSegmentCount, min(2*usefulCount, limitCount)),
 		mayRelocate: !d.isMapped && 2*usefulCount <= limitCount,
 	}
 }

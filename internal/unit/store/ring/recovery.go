@@ -87,7 +87,7 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 
 // openFiles applies flags to the log. A missing checkpoint counts as a damaged one.
 func (e *engine) openFiles(flags int) (err error) {
-	e.checkpoints.device = e.device
+	e.checkpoints = checkpointer{device: e.device, mutex: make(channelMutex, 1), annotations: make(chan annotationRequest)}
 	e.logFile, err = e.device.openFile(logFileName, flags, maxSegmentCount*segmentStride)
 	if err == nil {
 		e.reserve.file, err = e.device.openFile(reserveFileName, flags|unix.O_CREAT, blockSize)
@@ -219,6 +219,7 @@ func (e *engine) loadDirectoryAlone(loader *directoryLoader) error {
 func (e *engine) restoreCheckpoint(last checkpoint) {
 	log := &e.log
 	e.checkpoints.last, e.incarnation, e.durableHead = last.checkpointHeader, last.Incarnation, last.DurableHead
+	e.mirroredSequence.Store(uint64(last.Mirrored))
 	log.segments.start = last.Tail.segmentStart()
 	for _, state := range last.segments {
 		log.segments.list = append(log.segments.list, &segment{number: state.number})

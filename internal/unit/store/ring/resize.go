@@ -19,9 +19,9 @@ func (e *engine) measureSizeRange() sizeRange {
 	defer e.mutex.Unlock()
 	count := len(e.log.segments.list)
 	demand := logDemand{
-		capacity: e.options.Size, storedData: dataBytes + uint64(e.reserve.owedBytes), freeSpace: availableBytes + uint64(count)*segmentStride,
-		liveBlockCount: e.log.blocks.count, sweptRegionCount: e.sweptRegionCount,
-		isMapped: e.device.isMapped(), isIdle: e.log.head < e.goal.idleLimit, logRatio: e.options.LogRatio,
+		capacity: e.options.Size, storedData: dataBytes + uint64(e.reserve.pendingBytes), freeSpace: availableBytes + uint64(count)*segmentStride,
+		newData: uint64(e.reserve.pendingBytes), liveBlockCount: e.log.blocks.count, sweptRegionCount: e.sweptRegionCount,
+		isMapped: e.device.isMapped(), isIdle: e.log.head < e.goal.idleLimit, isImporting: e.log.isImporting(), logRatio: e.options.LogRatio,
 	}
 	if time.Since(e.refusal.time) < refusalDuration {
 		demand.freeSpace = min(demand.freeSpace, uint64(e.refusal.segmentCount)*segmentStride)
@@ -29,6 +29,17 @@ func (e *engine) measureSizeRange() sizeRange {
 	size := demand.computeSizeRange()
 	e.goal.isOversized, e.goal.mayRelocate = count > size.upper, size.mayRelocate
 	return size
+}
+
+// isImporting reports whether most of the last slotsPerSegment slots have first writes.
+func (l *logState) isImporting() bool {
+	firstWriteCount := 0
+	for _, change := range l.segments.listChanges(l.head-min(l.head-l.tail, slotsPerSegment), l.head) {
+		if change.isFirstWrite() {
+			firstWriteCount++
+		}
+	}
+	return firstWriteCount > slotsPerSegment/2
 }
 
 func (e *engine) recordRefusal() {

@@ -62,8 +62,9 @@ func TestLogShrinksForAFirstWriteOnAFullDisk(t *testing.T) {
 		s.reclaimIfShort()
 	}
 	s.fillDisk()
+	priorCount := len(s.log.segments.list)
 	s.saveChange(ChangeWrite, BlocksPerRegion, 1)
-	s.requireSegmentCount(minSegmentCount, growableSegmentCount-2)
+	s.requireSegmentCount(minSegmentCount, priorCount-1)
 	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
 }
 
@@ -72,8 +73,10 @@ func TestLogGivesSpaceBackWhenAnotherProgramFillsTheDisk(t *testing.T) {
 	s := newGrowableStore(t)
 	s.saveSegments(minSegmentCount)
 	s.fillDisk()
+	require.Equal(t, s.Statistics().ReleasableBytes, (growableSegmentCount-minSegmentCount)*segmentStride)
 	s.passIntervals(1)
 	s.requireSegmentCount(minSegmentCount, minSegmentCount)
+	require.Equal(t, s.Statistics().ReleasableBytes, 0)
 	s.verifyPrefix(s.savedCount.Load())
 }
 
@@ -108,25 +111,39 @@ func TestLogDoesNotTakeTheRestOfAQuota(t *testing.T) {
 	s.verifyPrefix(s.savedCount.Load())
 }
 
+func TestOnlyFirstWritesCountAsAnImport(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	for _, expected := range []bool{true, false} {
+		for region := range regionNumber(3) {
+			s.saveChange(ChangeWrite, region.firstBlock(), BlocksPerRegion)
+		}
+		require.Equal(t, s.log.isImporting(), expected)
+	}
+}
+
 func TestSizeRange(t *testing.T) {
 	const gibibyte, liveBlockCount = 1 << 30, 1 << 30 / blockSize
 	for name, test := range map[string]struct {
 		demand      logDemand
 		expectedGiB float64
 	}{
-		"working set":  {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 3},
-		"sparse":       {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, sweptRegionCount: liveBlockCount}, 15},
-		"small tmpfs":  {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 0.125},
-		"large tmpfs":  {logDemand{capacity: 1 << 40, storedData: 10 * gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 1.9},
-		"few blocks":   {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: 1}, 0.25},
-		"free space":   {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 4 * gibibyte, liveBlockCount: liveBlockCount}, 2},
-		"full disk":    {logDemand{capacity: 1 << 40, storedData: 20 * gibibyte, freeSpace: 5 * gibibyte, liveBlockCount: 2 * liveBlockCount}, 3.8},
-		"capacity":     {logDemand{capacity: gibibyte, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 1},
-		"ratio":        {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, logRatio: 0.5}, 0.5},
-		"largest size": {logDemand{capacity: 1 << 50, freeSpace: 1 << 50, liveBlockCount: 100 * liveBlockCount}, 128},
+		"working set":   {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 3},
+		"sparse":        {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, sweptRegionCount: liveBlockCount}, 9},
+		"small tmpfs":   {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 0.125},
+		"large tmpfs":   {logDemand{capacity: 1 << 40, storedData: 10 * gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, isMapped: true}, 1.9},
+		"few blocks":    {logDemand{capacity: 1 << 40, freeSpace: 1 << 40, liveBlockCount: 1}, 0.25},
+		"free space":    {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 2 * gibibyte, liveBlockCount: liveBlockCount}, 1.91},
+		"import":        {logDemand{capacity: 1 << 40, storedData: gibibyte, isImporting: true, freeSpace: 8 * gibibyte, liveBlockCount: liveBlockCount}, 0.5},
+		"sparse import": {logDemand{capacity: 1 << 40, isImporting: true, freeSpace: 8 * gibibyte, liveBlockCount: liveBlockCount, sweptRegionCount: liveBlockCount / 2}, 3},
+		"new data":      {logDemand{capacity: 1 << 40, storedData: gibibyte, newData: gibibyte, freeSpace: 4 * gibibyte, liveBlockCount: liveBlockCount}, 2},
+		"full disk":     {logDemand{capacity: 1 << 40, storedData: 20 * gibibyte, freeSpace: 5 * gibibyte, liveBlockCount: 2 * liveBlockCount}, 4.82},
+		"capacity":      {logDemand{capacity: gibibyte, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount}, 1},
+		"ratio":         {logDemand{capacity: 1 << 40, storedData: gibibyte, freeSpace: 1 << 40, liveBlockCount: liveBlockCount, logRatio: 0.5}, 0.5},
+		"largest size":  {logDemand{capacity: 1 << 50, freeSpace: 1 << 50, liveBlockCount: 100 * liveBlockCount}, 128},
 	} {
 		size := test.demand.computeSizeRange()
-		if expected := name == "working set" || name == "few blocks" || name == "sparse"; size.mayRelocate != expected {
+		if expected := name == "working set" || name == "few blocks" || name == "sparse" || name == "import"; size.mayRelocate != expected {
 			t.Errorf("%s: mayRelocate is %t, expected %t", name, size.mayRelocate, expected)
 		}
 		if actual := float64(size.lower) * segmentSize / gibibyte; actual > test.expectedGiB || actual < 0.9*test.expectedGiB || size.upper < size.lower || size.upper > maxSegmentCount {

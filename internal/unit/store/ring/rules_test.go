@@ -125,7 +125,13 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 
 	ruleVerifySegmentDigest:     loseHeaderOverATornFrame,
 	ruleCheckpointAfterRecovery: replaceALostFrame,
-	ruleSyncTableFirst:          saveAndCutPower,
+	ruleSyncTableFirst: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1) // A rebuilt entry would get the number of the next change.
+		s.saveChange(ChangeWrite, 1, 1)
+		s = s.reopen(s.disk.applyCrash(dropBlock))
+		s.destageAll()
+		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(2)
+	},
 	ruleSyncDirectoryFirst: func(s *simulatedStore) {
 		s.saveChange(ChangeWrite, 0, 1)
 		s.destageAll()

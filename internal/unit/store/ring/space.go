@@ -37,14 +37,14 @@ type spaceReserve struct {
 
 	// engine.mutex guards the fields below. A change of size needs mutex too.
 	size int64
-	// owedBytes is the cost of the changes that the sweep has not applied.
-	owedBytes int64
+	// pendingBytes is the cost of the changes that the sweep has not applied.
+	pendingBytes int64
 }
 
 // computeNeededSize returns the size that the reserve must have before changes that cost addedBytes.
 func (r *spaceReserve) computeNeededSize(addedBytes int64) int64 {
-	owedBytes := r.owedBytes + addedBytes
-	return (owedBytes + owedBytes/reserveSlackDivisor + minReserveSlack) &^ (blockSize - 1)
+	pendingBytes := r.pendingBytes + addedBytes
+	return (pendingBytes + pendingBytes/reserveSlackDivisor + minReserveSlack) &^ (blockSize - 1)
 }
 
 // computeUncoveredCost returns the cost of changes, or 0 if the reserve covers it. The caller holds e.mutex.
@@ -83,10 +83,10 @@ func (e *engine) chargeChange(logged *entry) {
 	region, changedRegions := logged.block().region(), &e.home.getShard(logged.block()).changedRegions
 	if !changedRegions.Test(region.indexInShard()) {
 		changedRegions.Set(region.indexInShard())
-		e.reserve.owedBytes += newRegionCost
+		e.reserve.pendingBytes += newRegionCost
 	}
 	if logged.isFirstWrite() {
-		e.reserve.owedBytes += blockSize
+		e.reserve.pendingBytes += blockSize
 	}
 }
 

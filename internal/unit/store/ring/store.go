@@ -39,6 +39,7 @@ type Store interface {
 	// ListChanges visits in address order, without Data, each version in extent whose Number is above
 	// since. It may miss changes that are appended meanwhile. It reads only the pages of the table
 	// that have such a version, so it omits a lost entry in a region that has not changed since.
+	// It also omits that of any block that has not changed after RaiseMirroredSequence, unless since is lower.
 	// An unreadable entry counts as lost.
 	ListChanges(since Sequence, extent base.DeviceRange, visit func(Change) error) error
 	// ListDamagedRanges returns the regions that had an invalid block at Open, or have lost an entry since. The last may exceed Size.
@@ -46,6 +47,8 @@ type Store interface {
 	// RecoverChecksums tries to rebuild the lost entries of the region of block from the data and the checksums of
 	// a mirror's copies. Those may be of any age, because the result counts only if it has the directory's digest.
 	RecoverChecksums(block BlockNumber, mirror *[BlocksPerRegion]Checksum) error
+	// RaiseMirroredSequence says that the mirror has every change up to sequence durably. A wrong value only weakens the recovery of lost entries.
+	RaiseMirroredSequence(sequence Sequence)
 
 	// Append applies record, or nothing if it fails. It blocks while the log is full.
 	// The last change of a block wins, whatever its Number.
@@ -123,6 +126,8 @@ type Statistics struct {
 	UsedBytes uint64 `json:"used_bytes"`
 	// AvailableBytes is the free space of that file system.
 	AvailableBytes uint64 `json:"available_bytes"`
+	// ReleasableBytes is the part of UsedBytes that the log gives back as the file system fills.
+	ReleasableBytes uint64 `json:"-"`
 	// SyncCount counts group flushes that reached the disk.
 	SyncCount uint64 `json:"sync_count"`
 	// WrittenBytes counts what the store wrote to its file system, with its own metadata.

@@ -2,7 +2,6 @@ package ring
 
 import (
 	"errors"
-	"slices"
 	"sync"
 )
 
@@ -27,6 +26,31 @@ type sweepKey uint64
 
 func (k sweepKey) region() regionNumber { return regionNumber(k >> 32) }
 func (k sweepKey) distance() position   { return position(uint32(k)) }
+
+// sortByRegion is a stable radix sort, which overwrites keys. A comparison sort kept a processor for milliseconds.
+func sortByRegion(keys []sweepKey) []sweepKey {
+	var usedBits sweepKey
+	for _, key := range keys {
+		usedBits |= key
+	}
+	sorted := make([]sweepKey, len(keys))
+	for shift := 32; usedBits>>shift != 0; shift += 8 {
+		var starts [1 + 1<<8]int
+		for _, key := range keys {
+			starts[1+int(uint8(key>>shift))]++
+		}
+		for digit := range 1 << 8 {
+			starts[digit+1] += starts[digit]
+		}
+		for _, key := range keys {
+			digit := uint8(key >> shift)
+			sorted[starts[digit]] = key
+			starts[digit]++
+		}
+		keys, sorted = sorted, keys
+	}
+	return keys
+}
 
 // countRegionKeys returns the length of the prefix of keys that covers regionCount regions, or all.
 func countRegionKeys(keys []sweepKey, regionCount int) (count int) {
@@ -102,7 +126,7 @@ func (e *engine) beginSweep(start position) error {
 			}
 		}
 	})
-	slices.Sort(s.keys)
+	s.keys = sortByRegion(s.keys)
 	regionCount := 0
 	for keys := s.keys; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
 		regionCount++
@@ -118,7 +142,7 @@ func (e *engine) selectBatchSize() int {
 	cursors, segments := e.getLogSnapshot()
 	s := &e.sweeper
 	pendingFraction := 1 - float64(s.appliedCount)/float64(len(s.keys))
-	return pagesPerDepth * s.pacer.selectDepth(cursors.head, computeSweepDepth(cursors, len(segments.list), pendingFraction))
+	return pagesPerDepth * s.pacer.selectDepth(cursors.head, e.isReadingDisk(), computeSweepDepth(cursors, len(segments.list), pendingFraction))
 }
 
 func (e *engine) updateNextPages() error {
@@ -184,7 +208,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 			settledBytes += blockSize
 		}
 	}
-	record := page.computeRecord(s.end, owner.getRecord(region).maxNumber)
+	record := page.computeRecord(s.end, owner.getRecord(region), Sequence(e.mirroredSequence.Load()))
 	for index := range firstWrites {
 		firstWrites[index] &= record.allocated[index]
 	}
@@ -206,7 +230,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	defer e.mutex.Unlock()
 	owner.setRecord(region, record)
 	s.readFailure = readFailure{}
-	e.reserve.owedBytes -= settledBytes
+	e.reserve.pendingBytes -= settledBytes
 	if !record.hasInvalidBlock {
 		e.damagedRegions.Remove(uint32(region))
 	}

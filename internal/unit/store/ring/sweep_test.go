@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -105,6 +106,19 @@ func TestPowerLossInsideASweepLosesNothingEvenWithBothTablesDestroyed(t *testing
 				recovered.destageAll()
 				recovered.verifyEachRegion(version)
 			})
+		}
+	}
+}
+
+func TestSortByRegionEqualsAComparisonSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for regionBits := range 33 {
+		keys := make([]sweepKey, 1000)
+		for distance := range keys {
+			keys[distance] = sweepKey(random.Uint64N(1<<regionBits)<<32 | uint64(distance))
+		}
+		if expected := slices.Sorted(slices.Values(keys)); !slices.Equal(sortByRegion(keys), expected) {
+			t.Errorf("the keys of regions with %d bits are out of order", regionBits)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (e *engine) recoverPageWithMirror(region regionNumber, page tablePage, mirr
 // rebuildSectors fills the lost sectors of page. The record says which blocks are holes. The checksums of the others are
 // taken from the log or computed from the data, and count only if they have the record's digest (rule 7e). One damaged
 // block gets its checksum from the record's parity, so that it alone is corrupt, and a mirror can prove its copy.
-// Change numbers cannot be rebuilt, so each block gets the highest of the region.
+// Otherwise only the recent blocks may be rebuilt. Change numbers cannot be, so each block gets the record's bound.
 func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page tablePage, lost sectorSet, mirror *regionChecksums) (isRebuilt bool, readError error) {
 	checksums, changed := e.findLoggedChecksums(region, record.position)
 	var unknown blockSet
@@ -88,17 +88,18 @@ func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page 
 	}
 	readError = e.computeHomeChecksums(region, &unknown, checksums)
 	isRebuilt = readError == nil && (checksums.computeDigest() == record.digest || !hasRule(ruleVerifyRebuiltPage))
-	if !isRebuilt && (checksums.correctOne(record, &unknown) || mirror != nil && checksums.correctFromMirror(record, &unknown, mirror)) {
+	if !isRebuilt && (checksums.correctOne(record.checksumSummary, &unknown) || mirror != nil && checksums.correctFromMirror(record, &unknown, mirror)) {
 		isRebuilt = true
 		e.markDamaged(region)
 	}
+	areRecentProven := !isRebuilt && checksums.proveRecent(&record.recent, unknown)
 	for index := range BlocksPerRegion {
 		switch {
 		case !lost.hasSector(index / tableEntriesPerSector):
 		case !record.allocated.hasBlock(index):
-			page.setVersions(index, 1, version{ChangeDeallocate, 0, record.maxNumber})
-		case isRebuilt:
-			page.setVersions(index, 1, version{ChangeWrite, checksums[index], record.maxNumber})
+			page.setVersions(index, 1, version{ChangeDeallocate, 0, record.getNumberBound(index)})
+		case isRebuilt, areRecentProven && record.recent.blocks.hasBlock(index):
+			page.setVersions(index, 1, version{ChangeWrite, checksums[index], record.getNumberBound(index)})
 		default:
 			page.setVersions(index, 1, unknownVersion)
 		}

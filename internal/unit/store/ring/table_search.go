@@ -54,7 +54,7 @@ func (c *regionChecksums) correctFromMirror(record *regionRecord, suspects *bloc
 	}
 	for _, index := range differing { // Another damaged block may have no copy.
 		trial := *c
-		if trial[index] = mirror[index]; trial.correctOne(record, suspects) {
+		if trial[index] = mirror[index]; trial.correctOne(record.checksumSummary, suspects) {
 			*c = trial
 			return true
 		}

@@ -28,6 +28,7 @@ func (s unavailableStore) ReadVersions([]byte, BlockNumber, []Change) error { re
 func (unavailableStore) Prefetch([]base.DeviceRange)                        {}
 func (unavailableStore) ListDamagedRanges() []base.DeviceRange              { return nil }
 func (s unavailableStore) Append(Record) error                              { return s.err }
+func (unavailableStore) RaiseMirroredSequence(Sequence)                     {}
 func (unavailableStore) GetHead() Head                                      { return Head{} }
 func (unavailableStore) GetDurableHead() Head                               { return Head{} }
 func (unavailableStore) GetAnnotation() []byte                              { return nil }

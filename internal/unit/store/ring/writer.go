@@ -8,6 +8,10 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// MaxWriterChanges bounds the records of a Writer. Their data stays in the processor's cache from its checksum
+// to its copies, other writers wait only briefly, and a mirror's stream can take each without splitting it.
+const MaxWriterChanges = 31
+
 // Request is a write or a deallocation of whole sectors.
 type Request struct {
 	Extent base.DeviceRange
@@ -27,7 +31,7 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer whose sink must Append the changes to store, as one record, and must not retain them.
-// The sink is called concurrently, with at most MaxRecordChanges changes.
+// The sink is called concurrently, with at most MaxWriterChanges changes.
 func NewWriter(store Store, sink func([]Change) error) *Writer {
 	return &Writer{store: store, sink: sink}
 }
@@ -177,7 +181,7 @@ func (b *writeBatch) readBlock(buffer []byte, block BlockNumber) error {
 
 func (b *writeBatch) addChange(change Change) error {
 	b.changes = append(b.changes, change)
-	if len(b.changes) < MaxRecordChanges && b.mergedCount < len(b.mergedBlocks) {
+	if len(b.changes) < MaxWriterChanges && b.mergedCount < len(b.mergedBlocks) {
 		return nil
 	}
 	return b.submitChanges()

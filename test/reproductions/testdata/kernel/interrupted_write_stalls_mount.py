@@ -39,7 +39,8 @@ with FaultInjectionLab(f"interrupted_write_{IS_CONTROL}", unit_count=2, mirrored
         writer.send(write)
     wait_until(lambda: "out of service" in lab.admin("unit list", check=False), 60, "unit0 is out of service")
     try:
-        result = other.call(write, timeout=60)
+        other.call(write, timeout=60)  # At the latest, its reply makes Linux drain the session.
+        result = other.call("time.sleep(2); " + write, timeout=60)
     except TimeoutError:
         result = "timeout"
     lab.start_node("unit0a")

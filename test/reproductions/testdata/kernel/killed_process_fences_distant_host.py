@@ -16,7 +16,11 @@ def run_children(fd, are_killed):
             write_direct(fd, b'c' * 4096, index << 30)
             os._exit(0)
         process_ids.append(process_id)
-    time.sleep(0.2)
+    kill_time = time.monotonic() + 0.2
+    for process_id in process_ids:  # Until it is in pwrite64, or has exited.
+        while not open(f'/proc/{process_id}/syscall').read().startswith('18 ') and not os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            time.sleep(0.005)
+    time.sleep(max(0, kill_time - time.monotonic()))
     for process_id in process_ids:
         if are_killed:
             os.kill(process_id, signal.SIGKILL)

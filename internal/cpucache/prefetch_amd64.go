@@ -1,0 +1,6 @@
+package cpucache
+
+func prefetchRange(address, size uintptr)
+
+//go:noescape
+func prefetchLines(lines *uintptr, count int)

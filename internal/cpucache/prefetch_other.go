@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package cpucache
+
+func prefetchRange(uintptr, uintptr) {}
+
+func prefetchLines(*uintptr, int) {}

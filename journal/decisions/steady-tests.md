@@ -1,0 +1,52 @@
+# Tests that do not depend on the machine's speed
+
+## The problem
+
+After the ring became the default on disks, each run of `.ci/run` failed one to three different tests. Most passed alone.
+
+## The causes
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestWorkloadCatchesASnapshotThatChanges`, `TestRefusedMigrationLeavesTheGuestOnItsSource` | The load ended, or the fault was healed, at a fixed time, before the state under test | `bench.Goal` makes a workload's times minimums. Eight tests use it |
+| `TestPrimaryThatWasNeverReconciledGetsTheNextEpoch` | A ring's catch-up copies the blocks whose durability the replicas had not exchanged, which they do every 200 ms. The test's hung disk cannot read them. This is inferred from the logs and the code | The test holds only the saves of the state, and still fails without `reconcile-serving-primary` |
+| Three lease tests of `nfsd` | Their fixture never ran the lease clock, so it stopped 250 ms after the term's start | The fixture runs it, and the tests read it instead of the wall clock |
+| `TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed` | The test blocked the session's socket during a fence, and the session ended after 1.2 s | It holds one command, and lets pings pass |
+| `TestBackupOfTheEarlierReleaseIsRestored` | It took its backup between the guest's close and its detachment, so the restore revoked the attachment. 3 of 31 runs failed, all at a load near 700 | It waits for the detachment |
+| `TestReturnOfALayoutLogsItsStamp`, `TestConversionSurvivesKills`, `TestRenumberedClusterServesItsData` | The leader's next stamp, the conversion's end or the agent's stop came before the test's next step | A fault holds the first two, and the third waits for the detachment |
+| `TestModel` of `client` | A bug of the product: `Create` repeated a committed creation with a new verifier, and got `ErrExist` | One verifier for each call |
+
+## The disk
+
+A test with one unit and three servers that saves two blocks causes about 500 flushes. The scripts saturate the same disk, and the product
+treats a slow sync as a fault: it names the disk, hands a pair over, or changes its leader.
+These are the times of a 4 KiB append and `fsync`, measured side by side for 240 s at a load of 300 to 700 on 32 cores:
+
+| File system | Median | 90% | 99% | Longest |
+|---|---|---|---|---|
+| ext4 on the virtual disk | 19 ms | 600 ms | 1,267 ms | 3,205 ms |
+| ext4 on a loop device in tmpfs | 2 ms | 24 ms | 82 ms | 385 ms |
+
+CI's Go tests now use the second. Unlike tmpfs itself, it keeps the ring as the default engine, direct I/O and a journal. It took up to 6 GiB with three packages at a time.
+The scripts still run on the disk, and slow disks are tested by injection.
+
+## Wrong guesses
+
+- That the ring's preallocation or the residue of a new unit made the disk slow. That small test writes 43 MiB in 741 requests, and a workload test 159 MiB in 5,300.
+- That the lease clock stopped because the process was starved. The first fix waited for it to advance, and so waited for ever.
+- That the file system in memory is enough for `internal/unit` under the race detector. At a load of 300, it passed twice with 12 parallel tests, but with 32, streams ended after 1.2 s of silence. It now runs at most 12.
+
+## The scripts
+
+Each script has its own ext4 on a loop device in memory (`isolate.sh`). On tmpfs the units would make no sync, and so skip the code of a disk.
+At a load average of 200-500, the quiet guest's longest flush beside a slow rebuild fell from 0.36 to 0.04 s, against a limit of 1.5 s. That is one run each.
+
+| Problem | Change |
+|---|---|
+| `wide_working_set_stalls_unit` timed flushes on the clock | It counts the nominal service time of its simulated disks. The longest flush has 0.5-0.8 s, 7.1 s without ed2a4e3f, and 36 s with the `log` engine. The limit is still 3 s. A short stall with idle disks is no longer seen |
+| Beside a disk in memory, a simulated disk can be slow enough for a handover | `make_primary` restores the roles that a script needs |
+| `restore_revives_fenced_hosts_write` had to kill its agent within 200 ms | Gates order the write and the commit. It still fails without its fix |
+| Sleeps before a target listens, strace has attached or a write is held | Waits for those states |
+
+Nine scripts still assert a duration of 1.5-15 s, because their bugs were stalls of a bounded length. On that busy machine each stayed below half of its limit.
+Two expected failures had stopped reproducing. Neither bug was fixed: a faster handover, and a faster detection of a dead unit, had changed the order of their steps.
