@@ -19,13 +19,15 @@ const (
 	ClusterVersion6 ClusterVersion = 6
 	// ClusterVersion7 is that of release 0.4.0.
 	ClusterVersion7 ClusterVersion = 7
+	// ClusterVersion8 is that of release 0.5.0.
+	ClusterVersion8 ClusterVersion = 8
 	// MinClusterVersion is the lowest version at which this release serves. A peer that
 	// does not support it is refused, and older metadata is raised to it first.
 	MinClusterVersion = ClusterVersion6
 	// MinRelease is the first release that supports MinClusterVersion.
 	MinRelease = "0.3.0"
 	// NewestClusterVersion is the highest version that this release supports.
-	NewestClusterVersion = ClusterVersion7
+	NewestClusterVersion = ClusterVersion8
 )
 
 // OrFirst returns v, or ClusterVersion1 for the zero value, since that version is never stated.
