@@ -172,6 +172,10 @@ func (t *attachmentTable) checkNewAttachment(request openRequest) error {
 	if request.connection.isAdopted && request.key.Protocol == ProtocolNBD {
 		return fmt.Errorf("pid %d has a connection of the previous agent to image %q, but no attachment", request.key.Peer.PID, request.key.Image)
 	}
+	// A connection can wait for the agent's start, or for the end of its process's attachment. A new one would take the image and erase the recorded handoff.
+	if !request.connection.canReceiveReplies() {
+		return fmt.Errorf("pid %d has closed its connection before the open of image %q", request.key.Peer.PID, request.key.Image)
+	}
 	if len(t.byKey) >= t.limits.attachmentCount {
 		return fmt.Errorf("the agent has reached its limit of %d attachments", t.limits.attachmentCount)
 	}
