@@ -1,6 +1,6 @@
 # What the unfinished features of 0.4.0 still need
 
-Open bugs are in [known-issues.md](../docs/known-issues.md). This file has what is not a bug yet: the state of each feature that is off by default, and what other changes must respect.
+Open bugs are in the [known issues](../README.md#known-issues). This file has what is not a bug yet: the state of each feature that is off by default, and what other changes must respect.
 
 | Feature | Switch | Decision |
 |---|---|---|

@@ -91,7 +91,7 @@ No format matters to the first, and none can refuse a migrated guest. That rests
 
 **The recognition cannot be deleted.** Take a guest whose last request is a flush when a job starts, and a migrated guest that first zeroes its disk while management keeps the source. Both agents see the same requests until the zeroing is answered.
 A design must therefore wait for the source's end, or keep the old data. Waiting for every first write would stall each handoff, and deadlock on a qcow2 bitmap. So the recognition now selects what waits, and refuses only a second connection.
-Keeping the old data until the source ends would remove the remaining [known issues](../../docs/known-issues.md), at the price of a snapshot per migration.
+Keeping the old data until the source ends would remove the remaining [known issues](../../README.md#known-issues), at the price of a snapshot per migration.
 
 **Results** with QEMU 7.2: seven qcow2 layouts in two discard modes, and a shared raw disk, are refused before the take. With a flush placed just before the job, the qcow2 jobs wait and erase nothing.
 

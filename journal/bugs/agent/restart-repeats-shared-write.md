@@ -33,7 +33,7 @@ The retention id now persists in `process.json`, so the claims outlast a restart
 - A second fence or crash has turned that layout into a claim. So only the first key of the very next process repeats.
 - Another guest of the same host has written. So the process records what it has modified.
 
-**What remains** are false errors, which the [known issues](../../../docs/known-issues.md) list: a request through the server that had not landed, a second crash or fence before the repetition, and a new NBD write that equals a recent one which another host has replaced.
+**What remains** are false errors, which the [known issues](../../../README.md#known-issues) list: a request through the server that had not landed, a second crash or fence before the repetition, and a new NBD write that equals a recent one which another host has replaced.
 
 **Not measured.** A modification of a shared image now costs two allocations, a scan of the live entries, and over NBD a CRC-32C. Other images pay one atomic load per batch.
 

@@ -11,7 +11,7 @@ The alternative was to try the secondary's copies against the digest. That needs
 
 **Test.** `TestOneDamagedBlockUnderTwoDamagedTablesKeepsItsChecksum`, `TestDamagedBlockUnderTwoDamagedTablesIsRepairedFromAStaleSecondary`.
 
-**Cost.** 64 instead of 56 MiB of memory per TiB. Several damaged blocks are still a [known issue](../../../docs/known-issues.md).
+**Cost.** 64 instead of 56 MiB of memory per TiB. Several damaged blocks are still a [known issue](../../../README.md#known-issues).
 
 **The first fix could serve damaged blocks.** Its digest was FNV-1a of 32 bits. Trying 256 candidates against it let several damaged blocks pass for one about once in 2^24 such regions.
 A second model tester also found that its multiplication carries only upwards, so two errors in the top bit of their checksums always cancelled, and both blocks were served (`TestEqualErrorsOfTwoBlocksAreNeverServed`).
