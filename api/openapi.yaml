@@ -2,7 +2,7 @@
 openapi: 3.0.3
 info:
   title: fencefs admin API
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Every operation is a POST of JSON over mutual TLS, with the cluster's admin.pem as the certificate, the key and the authority.
     A follower redirects to the leader with 307. A request with an unknown field is refused.

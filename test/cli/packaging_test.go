@@ -44,7 +44,7 @@ func TestPackagedBinaryRunsACluster(t *testing.T) {
 	require.NoError(t, executable.Close())
 
 	cli, data := testcluster.Start(t, testcluster.Options{Binary: binary}).CLI, generateData(1, mebibyte)
-	requireText(t, cli.RunCLI("--version"), "version 0.4.0")
+	requireText(t, cli.RunCLI("--version"), "version 0.5.0")
 	cli.RunCLI("image", "import", writeTemporaryFile(t, data), "vm1")
 	requireImageContents(t, cli, "vm1", data)
 }

@@ -22,8 +22,8 @@ const allUnitsWait = 500 * time.Millisecond
 type service struct {
 	leadership Leadership
 	host       string
-	// isCurrent is set once the peer has declared base.NewestClusterVersion on this connection.
-	isCurrent atomic.Bool
+	// declaredVersion is the peer's base.ClusterVersion. It is 0 for release 0.3.0 and earlier ones.
+	declaredVersion atomic.Uint32
 	// hasSetRetention is set by SET_RETENTION, whose id is 0 in a process that has inherited a log without one.
 	hasSetRetention atomic.Bool
 }
@@ -44,7 +44,7 @@ func (s *service) runAsClient(c *coordinator.Coordinator, id uint64, handle func
 		return companion.ERR_ACCESS
 	}
 	c.RenewLease(client.ID)
-	if s.isCurrent.Load() {
+	if s.getSupportedVersion() >= base.NewestClusterVersion {
 		c.RecordCurrentClient(client.ID)
 	}
 	return handle(caller{c, client})
@@ -123,7 +123,7 @@ func (s *service) CompanionV1Heartbeat(_ context.Context, arguments *companion.H
 func (s *service) CompanionV1IssueKey(ctx context.Context, arguments *companion.ClientArguments) (*companion.KeyResult, error) {
 	var key base.Key
 	status := s.serve(arguments.Client, func(c caller) (err error) {
-		if c.client.RetentionID == 0 && !s.hasSetRetention.Load() && !s.isCurrent.Load() { // Only releases before base.MinRelease omit that call.
+		if c.client.RetentionID == 0 && !s.hasSetRetention.Load() && s.declaredVersion.Load() == 0 { // Only releases before base.MinRelease omit that call.
 			c.ReportOldClient(s.host)
 			return companion.ERR_UNSUPPORTED
 		}

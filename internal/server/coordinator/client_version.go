@@ -39,13 +39,13 @@ func (c *Coordinator) RecordCurrentClient(id base.ClientID) {
 	v.currentClients[id] = true
 }
 
-// AdmitsOlderClients reports whether a client that lacks base.NewestClusterVersion is served.
-func (c *Coordinator) AdmitsOlderClients() bool {
+// AdmitsOlderClient reports whether a client is served whose highest version, supported, is below base.NewestClusterVersion.
+func (c *Coordinator) AdmitsOlderClient(supported base.ClusterVersion) bool {
 	v := &c.clientVersions
 	v.mutex.Lock()
 	isRaising := v.isRaising
 	v.mutex.Unlock()
-	return !isRaising && c.GetClusterVersion() < base.NewestClusterVersion
+	return !isRaising && c.GetClusterVersion() <= supported
 }
 
 // ListHostsOfOlderClients returns the sorted hosts of the native clients that have not declared the newest version.

@@ -89,7 +89,7 @@ def main():
         second.prefix = ["nsenter", f"--mount=/proc/{second.agent.pid}/ns/mnt"]
         cluster.children.append(subprocess.Popen([*second.prefix, f"--uts=/proc/{os.getpid()}/ns/uts", "unshare", "--net", "libvirtd"], stdout=second.log, stderr=second.log))
         assert wait_until(lambda: second.run_virsh("domstate", "vhost") == (0, "running"), 60)
-        assert wait_until(lambda: cluster.query_json("status")["cluster_version"] == 7, 60)
+        assert wait_until(lambda: cluster.query_json("status")["cluster_version"] == 8, 60)
         save_and_start_domains(second)
 
         run_for_each_domain(second, "managedsave")
