@@ -134,7 +134,7 @@ func (p *primary) runStream(ctx context.Context) error {
 		"duration", time.Since(startTime), "copied_bytes", v.copiedBytes.Load()-copiedBytes)
 	p.setState(control.MirrorSynchronized)
 	p.workers.Go(func() { v.retryUnreadableBlocks(ctx, link) })
-	if protocol, carriesRecords := link.protocol.(recordProtocol); carriesRecords {
+	if protocol, carriesRecords := link.protocol.(recordProtocol); carriesRecords && link.IsSpread {
 		p.workers.Go(func() { protocol.sender.ShareDurableSequence(connectionContext) })
 	}
 	return v.waitForEnd(link, offersRecords)
@@ -156,7 +156,7 @@ func (p *primary) exchangeHello(ctx context.Context, link *link) (peerCounter ui
 	link.needsBaseline = !link.CarriesRecords && reply.Offset == stream.NeedsBaseline
 	v.crossCounterGap()
 	base.RaiseCounter(&v.issuedCounter, reply.Value) // A former primary may be ahead.
-	if link.CarriesRecords {
+	if link.IsSpread {
 		err = p.spreadStream(ctx, link, uint64(reply.Offset))
 	}
 	return reply.Value, err

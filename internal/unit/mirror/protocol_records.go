@@ -14,7 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
-// recordProtocol is fencefs-mirror/3, between two ring stores. The store itself passes its records to sender.
+// recordProtocol is fencefs-mirror/3 or /4, between two ring stores. The store itself passes its records to sender.
 type recordProtocol struct {
 	volume *Volume
 	link   *link

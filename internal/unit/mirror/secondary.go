@@ -40,7 +40,7 @@ type secondary struct {
 	mutex  sync.Mutex
 	state  secondaryState
 	socket *stream.Socket // In state secondaryStreaming.
-	merger *stream.Merger // Nil unless the latest stream carries records.
+	merger *stream.Merger // Nil unless the latest stream is spread.
 }
 
 func (*secondary) getState() control.MirrorState { return control.MirrorSecondary }
@@ -156,9 +156,11 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
 	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
-	if transport.CarriesRecords {
+	if transport.IsSpread {
 		merger := s.startMerger(transport)
 		applier.outbox.Reader, acceptance.Offset = merger.Reader, base.DeviceOffset(merger.ID)
+	}
+	if transport.CarriesRecords {
 		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), ShouldInvalidate: v.shouldInvalidate}
 	} else if v.acceptsRecords() {
 		acceptance.Offset = stream.NeedsBaseline

@@ -20,7 +20,7 @@ type Type uint32
 const (
 	// TypeHello opens a stream: offset is the unit's size, value the epoch and
 	// payload the unit's identity. The reply has the secondary's flush counter as
-	// value and, for records, Merger.ID as offset. Or it has the reason for a refusal as payload.
+	// value and, if Transport.IsSpread, Merger.ID as offset. Or it has the reason for a refusal as payload.
 	TypeHello Type = iota + 1
 	TypeHeartbeat
 	// TypeReply with id 0 says that the secondary has stored a state, and that a later one is queued.
@@ -58,7 +58,7 @@ const (
 	// TypeDurable has the primary's durable sequence as its value, and the reply the lower of that and the secondary's.
 	TypeDurable
 
-	// TypeJoin opens a further connection of a stream that carries records. Its offset is that of the reply to the hello.
+	// TypeJoin opens a further connection of a stream with Transport.IsSpread. Its offset is that of the reply to the hello.
 	// The secondary answers with heartbeats, or closes the connection.
 	TypeJoin
 	// typeBatch has messages as payload. In such a stream, all that the primary sends after the hello's reply is in batches. Their ids count from 1.

@@ -25,6 +25,8 @@ const (
 	cleartextProtocol       = "fencefs-mirror-cleartext/1"
 	framedRecordProtocol    = "fencefs-mirror/3"
 	cleartextRecordProtocol = "fencefs-mirror-cleartext/3"
+	framedSpreadProtocol    = "fencefs-mirror/4"
+	cleartextSpreadProtocol = "fencefs-mirror-cleartext/4"
 
 	heartbeatInterval = 200 * time.Millisecond
 	// maxSilentIntervalCount makes a peer silent after about 1.2 s without a byte
@@ -187,25 +189,31 @@ type Transport struct {
 	PeerName string
 	// CarriesRecords says that both ends have selected record replication.
 	CarriesRecords bool
-	Reader         *Reader
+	// IsSpread says that those records use several connections, and TypeDurable. Release 0.4.0 has neither.
+	IsSpread bool
+	Reader   *Reader
 	// Send writes encoded messages. It may overwrite them and their spare capacity.
 	Send func(messages []byte) error
 }
 
 // ListProtocols returns the protocols that a replica accepts, in order of preference.
 func ListProtocols(allowsCleartext, allowsRecords bool) []string {
-	protocols := []string{cleartextRecordProtocol, framedRecordProtocol, cleartextProtocol, framedProtocol}
+	protocols := []string{cleartextSpreadProtocol, framedSpreadProtocol, cleartextRecordProtocol, framedRecordProtocol, cleartextProtocol, framedProtocol}
 	return slices.DeleteFunc(protocols, func(protocol string) bool {
 		return isCleartext(protocol) && !allowsCleartext || carriesRecords(protocol) && !allowsRecords
 	})
 }
 
 func isCleartext(protocol string) bool {
-	return protocol == cleartextProtocol || protocol == cleartextRecordProtocol
+	return protocol == cleartextProtocol || protocol == cleartextRecordProtocol || protocol == cleartextSpreadProtocol
 }
 
 func carriesRecords(protocol string) bool {
-	return protocol == framedRecordProtocol || protocol == cleartextRecordProtocol
+	return protocol == framedRecordProtocol || protocol == cleartextRecordProtocol || isSpread(protocol)
+}
+
+func isSpread(protocol string) bool {
+	return protocol == framedSpreadProtocol || protocol == cleartextSpreadProtocol
 }
 
 // OpenTransport runs the handshake. A primary's socket closes itself once the peer is silent, because hosts may be waiting
@@ -237,7 +245,7 @@ func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []st
 		reader.frameCipher, receivingErr = exportFrameCipher(&state, peerRole)
 		opened.Send, opened.Reader = writer.writeFrames, NewReader(reader.readFrame)
 	}
-	opened.CarriesRecords = carriesRecords(state.NegotiatedProtocol)
+	opened.CarriesRecords, opened.IsSpread = carriesRecords(state.NegotiatedProtocol), isSpread(state.NegotiatedProtocol)
 	return opened, errors.Join(sendingErr, receivingErr)
 }
 

@@ -80,15 +80,18 @@ func TestEveryPairOfProtocolListsExchangesMessages(t *testing.T) {
 	cleartext := ListProtocols(true, false)
 	messages, encoded := drawWriteMessages(60)
 	records, cleartextRecords := ListProtocols(false, true), ListProtocols(true, true)
+	release040 := []string{framedRecordProtocol, framedProtocol}
 	for _, protocols := range [][2][]string{
 		{current, current}, {cleartext, current}, {cleartext, cleartext},
 		{records, current}, {current, records}, {records, records}, {cleartextRecords, records}, {cleartextRecords, cleartextRecords}, {cleartext, cleartextRecords},
+		{release040, cleartextRecords}, {records, release040},
 	} {
 		ends, _ := connectTransports(t, protocols)
 		for index := range ends {
 			if expected := slices.Contains(protocols[0], framedRecordProtocol) && slices.Contains(protocols[1], framedRecordProtocol); ends[index].CarriesRecords != expected {
 				t.Errorf("with the protocols %q, CarriesRecords is %t", protocols, !expected)
 			}
+			require.Equal(t, ends[index].IsSpread, slices.Contains(protocols[0], framedSpreadProtocol) && slices.Contains(protocols[1], framedSpreadProtocol))
 			var group errgroup.Group
 			group.Go(func() error { return ends[index].Send(bytes.Clone(encoded)) })
 			requireMessages(t, ends[1-index].Reader, messages)

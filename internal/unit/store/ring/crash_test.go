@@ -37,6 +37,13 @@ func newSimulatedStore(t *testing.T) *simulatedStore {
 	return (&simulatedStore{t: t}).reopen(disk)
 }
 
+// newShortLayoutStore returns an empty store with the directory of release 0.4.0.
+func newShortLayoutStore(t *testing.T) *simulatedStore {
+	s := newSimulatedStore(t)
+	require.NoError(t, s.writeCheckpoint(func(next *checkpointHeader) { next.HasFullLayout = false }))
+	return s.reopen(s.disk.KillProcess())
+}
+
 // openSimulatedEngine opens a store whose capacity keeps the log at its minimum size, unless capacity is larger.
 func openSimulatedEngine(disk *SimulatedDisk, capacity uint64) (*engine, error) {
 	return openEngine(Options{Size: max(capacity, simulatedSize), Logger: slog.New(slog.DiscardHandler)}, disk, recoverExactly)

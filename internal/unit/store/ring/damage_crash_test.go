@@ -62,11 +62,15 @@ func (s *simulatedStore) crashAtRandomAccess(random *rand.Rand) (crashed *Simula
 func TestCrashAndDamageToAnyTwoFilesNeverGiveWrongData(t *testing.T) {
 	t.Parallel()
 	names := slices.Concat(tableFileNames[:], directoryFileNames[:], checkpointFileNames[:], []string{reserveFileName, logFileName, homeFileName})
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random, s := rand.New(rand.NewPCG(seed, 4)), newSimulatedStore(t)
-			s.mayHaveRebuiltEntries, s.capacity = true, seed%2*regionsPerGroup*regionSize
+			newStore := newSimulatedStore
+			if seed >= 4 {
+				newStore = newShortLayoutStore
+			}
+			random, s := rand.New(rand.NewPCG(seed, 4)), newStore(t)
+			s.mayHaveRebuiltEntries, s.capacity = true, seed%2*uint64(s.home.layout.getGroupSize())*regionSize
 			s.saveAll()
 			old := s.disk.KillProcess()
 			for range 8 {

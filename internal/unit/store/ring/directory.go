@@ -21,8 +21,8 @@ type directoryLoader struct {
 // loadShard fills the records of owner. Without a checkpoint it reads every page, and takes what is intact.
 func (l *directoryLoader) loadShard(owner *shard) error {
 	var groups []groupNumber
-	firstGroup := owner.number.firstRegion().group()
-	for index := range int(owner.number.countRegions(l.options.Size)+regionsPerGroup-1) / regionsPerGroup {
+	firstGroup, groupSize := l.home.layout.getGroup(owner.number.firstRegion()), l.home.layout.getGroupSize()
+	for index := range (int(owner.number.countRegions(l.options.Size)) + groupSize - 1) / groupSize {
 		if l.mode == recoverWithoutCheckpoint || index < len(owner.roots) && owner.roots[index].position > 0 {
 			groups = append(groups, firstGroup+groupNumber(index))
 		}
@@ -42,13 +42,13 @@ func (l *directoryLoader) loadShard(owner *shard) error {
 }
 
 func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies pageCopies) error {
-	page, address, records := make([]byte, blockSize), group.getPageAddress(), new(groupRecords)
+	page, layout := make([]byte, blockSize), l.home.layout
 	var root groupRoot
 	if l.mode != recoverWithoutCheckpoint {
-		root = owner.roots[group%groupsPerShard]
+		root = owner.getRoot(group)
 	}
-	lost := address.mergeCopies(page, copies.contents, root.position)
-	records.decode(page)
+	lost := layout.getPageAddress(group).mergeCopies(page, copies.contents, root.position)
+	records := layout.decodeRecords(page)
 	reflected := root.position
 	for index := range records {
 		reflected = max(reflected, records[index].position)
@@ -71,9 +71,9 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 			return fmt.Errorf("%w: page %d of the directory cannot be read: %w", ErrLogCorrupt, group, readError)
 		}
 	}
-	owner.groups[group%groupsPerShard] = records
+	owner.groups[layout.getIndexInShard(group)] = records
 	for index := range records {
-		if region := group.firstRegion() + regionNumber(index); records[index].position > 0 {
+		if region := layout.getFirstRegion(group) + regionNumber(index); records[index].position > 0 {
 			owner.changedRegions.Set(region.indexInShard())
 			if records[index].hasInvalidBlock {
 				l.damagedRegions.Add(uint32(region))
@@ -81,7 +81,7 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 		}
 	}
 	if !isComplete {
-		l.options.Logger.Error("both copies of a page of the store's directory are damaged, and so is its table", "offset", group.firstRegion().firstBlock().Offset())
+		l.options.Logger.Error("both copies of a page of the store's directory are damaged, and so is its table", "offset", layout.getFirstRegion(group).firstBlock().Offset())
 	} else if lost != 0 || l.mode == recoverWithoutCheckpoint || !bytes.Equal(copies.contents[0], copies.contents[1]) {
 		l.hasRepairs = true
 		if err := l.writeGroup(group, root.position); err != nil {
@@ -93,12 +93,13 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 
 // rebuildRecords computes the records in the lost sectors from the table. They count only if they have the root's digest (rule 7f).
 // For a page that an interrupted sweep has written, that digest has the page's rooted position.
-func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, records *groupRecords, lost sectorSet, root groupRoot) (isRebuilt bool, readError error) {
+func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, records groupRecords, lost sectorSet, root groupRoot) (isRebuilt bool, readError error) {
 	page, maxNumber := make(tablePage, blockSize), l.durableHead.Sequence+1 // A copy can have the number after the head.
-	regionCount := int(min(regionsPerGroup, owner.number.countRegions(l.options.Size)-int64(group.firstRegion().indexInShard())))
-	rooted := *records
+	layout := l.home.layout
+	regionCount := int(min(int64(len(records)), owner.number.countRegions(l.options.Size)-int64(layout.getFirstRegion(group).indexInShard())))
+	rooted := slices.Clone(records)
 	for index := range regionCount {
-		region, isLost := group.firstRegion()+regionNumber(index), lost.hasSector(index/regionRecordsPerSector)
+		region, isLost := layout.getFirstRegion(group)+regionNumber(index), lost.hasSector(index/layout.recordsPerSector)
 		if !isLost && records[index].position <= root.position {
 			continue
 		}
@@ -120,7 +121,7 @@ func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, record
 		return true, nil
 	}
 	for index := range regionCount {
-		if lost.hasSector(index / regionRecordsPerSector) {
+		if lost.hasSector(index / layout.recordsPerSector) {
 			records[index] = newLostRecord(root.position, maxNumber)
 		}
 	}
@@ -129,9 +130,9 @@ func (l *directoryLoader) rebuildRecords(owner *shard, group groupNumber, record
 
 // writeGroup writes both copies of a page of the directory. Only the sweep and Open call it.
 func (e *engine) writeGroup(group groupNumber, reflected position) error {
-	page := make([]byte, blockSize)
-	e.home.getOwner(group.firstRegion()).groups[group%groupsPerShard].encode(page)
-	group.getPageAddress().sealSectors(page, allSectors, reflected)
+	page, layout := make([]byte, blockSize), e.home.layout
+	layout.encodeRecords(page, e.home.getGroupOwner(group).groups[layout.getIndexInShard(group)])
+	layout.getPageAddress(group).sealSectors(page, allSectors, reflected)
 	e.writtenBytes.Add(2 * blockSize)
 	return e.home.directory.writePage(page, group.directoryOffset())
 }

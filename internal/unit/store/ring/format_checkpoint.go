@@ -4,12 +4,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 const (
 	// checkpointPrefixSize covers the checksum, the length, the version and the features, which keep their offsets in every version.
 	checkpointPrefixSize = crc32.Size + 3*4
-	formatVersion        = 1
+	// formatVersion 2 adds the fields that follow checkpointHeader.Annotation. Release 0.4.0 has version 1.
+	formatVersion = 2
+	// version2FieldsSize is the size of those fields.
+	version2FieldsSize = 8 + 1
 	// knownFeatures has the feature flags that this release implements. A store that uses any other is refused.
 	knownFeatures = 0
 
@@ -44,10 +48,18 @@ type checkpointHeader struct {
 	// See logCursors.
 	Tail, Swept, Durable     position
 	DurableHead              Head
-	Mirrored                 Sequence // See Store.RaiseMirroredSequence.
 	SegmentCount, ShardCount uint32
 	AnnotationSize           uint32
 	Annotation               [MaxAnnotationSize]byte
+	Mirrored                 Sequence // See Store.RaiseMirroredSequence.
+	HasFullLayout            bool
+}
+
+func (h *checkpointHeader) getLayout() directoryLayout {
+	if h.HasFullLayout {
+		return fullLayout
+	}
+	return shortLayout
 }
 
 type segmentState struct {
@@ -90,15 +102,20 @@ func decodeCheckpoint(encoded []byte) (c checkpoint, err error) {
 	if length < checkpointPrefixSize || length > len(encoded) || !hasLeadingChecksum(encoded[:length]) {
 		return c, nil
 	}
-	if version, features := byteOrder.Uint32(encoded[8:]), byteOrder.Uint32(encoded[12:]); version != formatVersion || features&^knownFeatures != 0 {
+	version, features := byteOrder.Uint32(encoded[8:]), byteOrder.Uint32(encoded[12:])
+	if version == 0 || version > formatVersion || features&^knownFeatures != 0 {
 		return c, fmt.Errorf("%w: the checkpoint has version %d and features %#x, but this release knows version %d and features %#x",
 			errUnknownFormat, version, features, formatVersion, knownFeatures)
 	}
-	headerSize, err := binary.Decode(encoded[checkpointPrefixSize:length], byteOrder, &c.checkpointHeader)
+	encoded = encoded[checkpointPrefixSize:length]
+	if end := binary.Size(&c.checkpointHeader) - version2FieldsSize; version == 1 && end <= len(encoded) {
+		encoded = slices.Concat(encoded[:end], zeroBlock[:version2FieldsSize], encoded[end:])
+	}
+	headerSize, err := binary.Decode(encoded, byteOrder, &c.checkpointHeader)
 	if err != nil {
 		return checkpoint{}, fmt.Errorf("%w: decode a checkpoint of %d bytes: %w", errUnknownFormat, length, err)
 	}
-	encoded = encoded[checkpointPrefixSize+headerSize : length]
+	encoded = encoded[headerSize:]
 	for range c.SegmentCount {
 		c.segments, encoded = append(c.segments, segmentState{segmentNumber(byteOrder.Uint32(encoded)), Checksum(byteOrder.Uint32(encoded[4:]))}), encoded[segmentStateSize:]
 	}

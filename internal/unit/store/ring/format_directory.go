@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// These describe fullLayout.
 const (
 	regionRecordSize       = 112
 	regionRecordsPerSector = 4
@@ -20,14 +21,42 @@ var directoryFileNames = [2]string{"directory-0", "directory-1"}
 // groupNumber is the index of a page of the directory.
 type groupNumber uint32
 
-func (n regionNumber) group() groupNumber { return groupNumber(n / regionsPerGroup) }
+// directoryLayout is the format of a directory's pages. A store keeps its first, so an upgrade rewrites nothing and needs no space.
+type directoryLayout struct {
+	kind                         pageKind
+	recordSize, recordsPerSector int
+}
 
-func (n groupNumber) firstRegion() regionNumber { return regionNumber(n) * regionsPerGroup }
+var (
+	fullLayout = directoryLayout{pageOfDirectory, regionRecordSize, regionRecordsPerSector}
+	// shortLayout is that of release 0.4.0. Its records end before regionRecord.recent, so a start takes every block for recent.
+	shortLayout = directoryLayout{pageOfShortDirectory, 60, 8}
+)
 
-func (n groupNumber) getPageAddress() pageAddress { return pageAddress{pageOfDirectory, uint64(n)} }
+// getGroupSize returns the number of regions that have their records in one page.
+func (l directoryLayout) getGroupSize() int { return l.recordsPerSector * sectorsPerPage }
+
+func (l directoryLayout) getGroup(n regionNumber) groupNumber {
+	return groupNumber(n / regionNumber(l.getGroupSize()))
+}
+
+func (l directoryLayout) getFirstRegion(n groupNumber) regionNumber {
+	return regionNumber(n) * regionNumber(l.getGroupSize())
+}
+
+// getIndexInShard returns the index of a group in shard.groups and shard.roots.
+func (l directoryLayout) getIndexInShard(n groupNumber) int {
+	return int(n) % (regionsPerShard / l.getGroupSize())
+}
+
+func (l directoryLayout) getPageAddress(n groupNumber) pageAddress {
+	return pageAddress{l.kind, uint64(n)}
+}
 
 // blockSet has one bit for each block of a region.
 type blockSet [BlocksPerRegion / 64]uint64
+
+var allBlocks = blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 
 func (s *blockSet) addBlock(index int)      { s[index/64] |= 1 << (index % 64) }
 func (s *blockSet) removeBlock(index int)   { s[index/64] &^= 1 << (index % 64) }
@@ -105,22 +134,21 @@ type regionRecord struct {
 
 // newLostRecord stands in for a record in a page whose last write had position latest. It accepts no older page of the table, and knows of no hole.
 func newLostRecord(latest position, maxNumber Sequence) regionRecord {
-	all := blockSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
-	return regionRecord{position: latest, maxNumber: maxNumber, hasInvalidBlock: true, allocated: all, recent: recentBlocks{blocks: all}}
+	return regionRecord{position: latest, maxNumber: maxNumber, hasInvalidBlock: true, allocated: allBlocks, recent: recentBlocks{blocks: allBlocks}}
 }
 
 // groupRecords are the content of a page of the directory.
-type groupRecords [regionsPerGroup]regionRecord
+type groupRecords []regionRecord
 
-func sliceRegionRecord(page []byte, index int) []byte {
-	return sliceSector(page, index/regionRecordsPerSector)[sectorHeaderSize+index%regionRecordsPerSector*regionRecordSize:][:regionRecordSize]
+func (l directoryLayout) sliceRecord(page []byte, index int) []byte {
+	return sliceSector(page, index/l.recordsPerSector)[sectorHeaderSize+index%l.recordsPerSector*l.recordSize:][:l.recordSize]
 }
 
-func (g *groupRecords) encode(page []byte) {
+func (l directoryLayout) encodeRecords(page []byte, records groupRecords) {
 	clear(page)
-	for index, record := range g {
-		encoded := sliceRegionRecord(page, index)
-		byteOrder.PutUint64(encoded, uint64(record.position))
+	for index, record := range records {
+		var encoded [regionRecordSize]byte
+		byteOrder.PutUint64(encoded[:], uint64(record.position))
 		byteOrder.PutUint64(encoded[8:], uint64(record.maxNumber)<<8)
 		byteOrder.PutUint64(encoded[16:], record.digest)
 		byteOrder.PutUint32(encoded[56:], uint32(record.parity))
@@ -134,22 +162,30 @@ func (g *groupRecords) encode(page []byte) {
 			byteOrder.PutUint64(encoded[24+8*wordIndex:], word)
 			byteOrder.PutUint64(encoded[76+8*wordIndex:], record.recent.blocks[wordIndex])
 		}
+		copy(l.sliceRecord(page, index), encoded[:])
 	}
 }
 
-func (g *groupRecords) decode(page []byte) {
-	for index := range g {
-		encoded := sliceRegionRecord(page, index)
-		g[index] = regionRecord{
-			position: position(byteOrder.Uint64(encoded)), maxNumber: Sequence(byteOrder.Uint64(encoded[8:]) >> 8),
+func (l directoryLayout) decodeRecords(page []byte) groupRecords {
+	records := make(groupRecords, l.getGroupSize())
+	for index := range records {
+		var encoded [regionRecordSize]byte
+		copy(encoded[:], l.sliceRecord(page, index))
+		record := &records[index]
+		*record = regionRecord{
+			position: position(byteOrder.Uint64(encoded[:])), maxNumber: Sequence(byteOrder.Uint64(encoded[8:]) >> 8),
 			checksumSummary: decodeChecksumSummary(encoded[16:], encoded[56:]), hasInvalidBlock: encoded[8] != 0,
 			recent: recentBlocks{floor: Sequence(byteOrder.Uint64(encoded[60:])), summary: decodeChecksumSummary(encoded[68:], encoded[108:])},
 		}
-		for wordIndex := range g[index].allocated {
-			g[index].allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])
-			g[index].recent.blocks[wordIndex] = byteOrder.Uint64(encoded[76+8*wordIndex:])
+		for wordIndex := range record.allocated {
+			record.allocated[wordIndex] = byteOrder.Uint64(encoded[24+8*wordIndex:])
+			record.recent.blocks[wordIndex] = byteOrder.Uint64(encoded[76+8*wordIndex:])
+		}
+		if l == shortLayout && record.position > 0 {
+			record.recent = recentBlocks{blocks: allBlocks, summary: record.checksumSummary}
 		}
 	}
+	return records
 }
 
 func decodeChecksumSummary(digest, parity []byte) checksumSummary {
@@ -164,8 +200,8 @@ type groupRoot struct {
 	digest Checksum
 }
 
-func (g *groupRecords) computeRoot(reflected position) groupRoot {
-	encoded := make([]byte, 0, 8*regionsPerGroup)
+func (g groupRecords) computeRoot(reflected position) groupRoot {
+	encoded := make([]byte, 0, 8*len(g))
 	for index := range g {
 		encoded = byteOrder.AppendUint64(encoded, uint64(g[index].position))
 	}

@@ -19,6 +19,7 @@ type pageKind uint16
 
 const (
 	pageOfTable pageKind = 1 + iota
+	pageOfShortDirectory
 	pageOfDirectory
 )
 

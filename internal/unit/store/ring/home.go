@@ -50,6 +50,7 @@ type shard struct {
 	number shardNumber
 	data   deviceFile
 	tables filePair
+	layout *directoryLayout // That of the home.
 
 	// roots is the shard's part of the checkpoint. checkpointer.mutex guards it.
 	roots []groupRoot
@@ -57,7 +58,7 @@ type shard struct {
 	// engine.mutex guards the fields below.
 
 	// groups is the shard's part of the directory. Only the sweep changes it, so that reads it without the mutex.
-	groups [groupsPerShard]*groupRecords
+	groups [groupsPerShard]groupRecords
 	// changedRegions have a page in the table, or a change in the log.
 	changedRegions bitset.BitSet
 }
@@ -66,30 +67,34 @@ var emptyRecord regionRecord
 
 // getRecord returns the record of region, which the caller must not change. It accepts a nil receiver.
 func (s *shard) getRecord(region regionNumber) *regionRecord {
-	if s == nil || s.groups[region.group()%groupsPerShard] == nil {
+	if s == nil {
 		return &emptyRecord
 	}
-	return &s.groups[region.group()%groupsPerShard][region%regionsPerGroup]
+	index, size := region.indexInShard(), uint(s.layout.getGroupSize())
+	if s.groups[index/size] == nil {
+		return &emptyRecord
+	}
+	return &s.groups[index/size][index%size]
 }
 
 func (s *shard) setRecord(region regionNumber, record regionRecord) {
-	group := &s.groups[region.group()%groupsPerShard]
-	if *group == nil {
-		*group = new(groupRecords)
+	index, size := region.indexInShard(), uint(s.layout.getGroupSize())
+	if s.groups[index/size] == nil {
+		s.groups[index/size] = make(groupRecords, size)
 	}
-	(*group)[region%regionsPerGroup] = record
+	s.groups[index/size][index%size] = record
 }
 
 // getRoot may also be called by the sweep without checkpointer.mutex, because only that changes a root.
 func (s *shard) getRoot(group groupNumber) groupRoot {
-	if index := int(group % groupsPerShard); index < len(s.roots) {
+	if index := s.layout.getIndexInShard(group); index < len(s.roots) {
 		return s.roots[index]
 	}
 	return groupRoot{}
 }
 
 func (s *shard) setRoot(group groupNumber, root groupRoot) {
-	index := int(group % groupsPerShard)
+	index := s.layout.getIndexInShard(group)
 	s.roots = append(s.roots, make([]groupRoot, max(0, index+1-len(s.roots)))...)
 	s.roots[index] = root
 }
@@ -100,6 +105,7 @@ type home struct {
 	size      uint64
 	shards    []atomic.Pointer[shard]
 	directory filePair
+	layout    directoryLayout // Only Open changes it.
 
 	// creationMutex serializes the creation of shards.
 	creationMutex sync.Mutex
@@ -114,6 +120,10 @@ type home struct {
 func (h *home) getShard(block BlockNumber) *shard { return h.shards[block.shard()].Load() }
 
 func (h *home) getOwner(region regionNumber) *shard { return h.getShard(region.firstBlock()) }
+
+func (h *home) getGroupOwner(group groupNumber) *shard {
+	return h.getOwner(h.layout.getFirstRegion(group))
+}
 
 func (h *home) lockPage(region regionNumber) *sync.Mutex {
 	mutex := &h.pageMutexes[int(region)%len(h.pageMutexes)]
@@ -131,8 +141,9 @@ func (h *home) listShards() iter.Seq[*shard] {
 	}
 }
 
+// openDirectory gives the sparse files the size that the longer layout needs.
 func (h *home) openDirectory() (err error) {
-	h.directory, err = openFilePair(h.device, directoryFileNames, (BlockNumber(h.size/blockSize-1).region().group() + 1).directoryOffset())
+	h.directory, err = openFilePair(h.device, directoryFileNames, (fullLayout.getGroup(BlockNumber(h.size/blockSize-1).region()) + 1).directoryOffset())
 	return err
 }
 
@@ -148,7 +159,7 @@ func (h *home) openShard(number shardNumber, flags int) (*shard, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.close())
 	}
-	opened := &shard{number: number, data: data, tables: tables}
+	opened := &shard{number: number, data: data, tables: tables, layout: &h.layout}
 	h.shards[number].Store(opened)
 	h.shardCount++
 	return opened, nil

@@ -58,8 +58,8 @@ func (e *engine) findCandidates(since Sequence, bounds blockSpan) *changeCandida
 		}
 		for index := range listed.groups {
 			e.mutex.Lock()
-			for offset := 0; listed.groups[index] != nil && offset < regionsPerGroup; offset++ {
-				region := listed.number.firstRegion() + regionNumber(index*regionsPerGroup+offset)
+			for offset := range listed.groups[index] {
+				region := listed.number.firstRegion() + regionNumber(index*listed.layout.getGroupSize()+offset)
 				if listed.getRecord(region).maxNumber > since {
 					candidates.wholeRegions.Add(uint32(region))
 				}

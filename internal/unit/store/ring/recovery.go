@@ -52,7 +52,7 @@ func createEngineFiles(target device) error {
 
 // newCheckpoint describes an empty log of the minimum size.
 func newCheckpoint() checkpoint {
-	first := checkpoint{checkpointHeader: checkpointHeader{Generation: firstGeneration, Incarnation: rand.Uint64()}}
+	first := checkpoint{checkpointHeader: checkpointHeader{Generation: firstGeneration, Incarnation: rand.Uint64(), HasFullLayout: true}}
 	for number := range segmentNumber(minSegmentCount) {
 		first.segments = append(first.segments, segmentState{number: number})
 	}
@@ -199,18 +199,25 @@ func (e *engine) closeDamagedLog() {
 func (e *engine) loadDirectoryAlone(loader *directoryLoader) error {
 	err := e.home.openDirectory()
 	for number := 0; number < len(e.home.shards) && err == nil; number++ {
-		var opened *shard
-		if opened, err = e.home.openShard(shardNumber(number), 0); err == nil {
-			err = loader.loadShard(opened)
-		} else if errors.Is(err, fs.ErrNotExist) {
+		if _, err = e.home.openShard(shardNumber(number), 0); errors.Is(err, fs.ErrNotExist) {
 			err = nil
+		}
+	}
+	for _, layout := range []directoryLayout{shortLayout, fullLayout} { // Each intact sector names its layout.
+		if loader.maxPosition == 0 {
+			e.home.layout = layout
+			for opened := range e.home.listShards() {
+				if err == nil {
+					err = loader.loadShard(opened)
+				}
+			}
 		}
 	}
 	if err != nil {
 		return err
 	}
 	first, start := newCheckpoint(), loader.maxPosition.segmentStart()+restartDistance
-	first.Tail, first.Swept, first.Durable = start, start, start
+	first.Tail, first.Swept, first.Durable, first.HasFullLayout = start, start, start, e.home.layout == fullLayout
 	e.restoreCheckpoint(first)
 	e.destager.summarized = start
 	return errors.Join(e.logFile.truncate(0), e.logFile.allocate(0, minSegmentCount*segmentStride))
@@ -219,6 +226,7 @@ func (e *engine) loadDirectoryAlone(loader *directoryLoader) error {
 func (e *engine) restoreCheckpoint(last checkpoint) {
 	log := &e.log
 	e.checkpoints.last, e.incarnation, e.durableHead = last.checkpointHeader, last.Incarnation, last.DurableHead
+	e.home.layout = last.getLayout()
 	e.mirroredSequence.Store(uint64(last.Mirrored))
 	log.segments.start = last.Tail.segmentStart()
 	for _, state := range last.segments {

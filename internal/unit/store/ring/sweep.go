@@ -194,7 +194,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		}
 	}
 	rooted := previous
-	if previous > owner.getRoot(region.group()).position { // The record is from an interrupted sweep.
+	if previous > owner.getRoot(e.home.layout.getGroup(region)).position { // The record is from an interrupted sweep.
 		rooted = page.getRootedPosition()
 	}
 	page.setRootedPosition(rooted)
@@ -244,7 +244,7 @@ func (e *engine) finishSweep() error {
 	var files []deviceFile
 	var groups []groupNumber
 	for _, key := range s.keys {
-		if group := key.region().group(); len(groups) == 0 || groups[len(groups)-1] != group {
+		if group := e.home.layout.getGroup(key.region()); len(groups) == 0 || groups[len(groups)-1] != group {
 			groups = append(groups, group)
 			owner := e.home.getOwner(key.region())
 			if hasRule(ruleSyncTableFirst) {
@@ -269,8 +269,8 @@ func (e *engine) finishSweep() error {
 	e.checkpoints.mutex.Lock()
 	defer e.checkpoints.mutex.Unlock()
 	for _, group := range groups {
-		owner := e.home.getOwner(group.firstRegion())
-		owner.setRoot(group, owner.groups[group%groupsPerShard].computeRoot(s.end))
+		owner := e.home.getGroupOwner(group)
+		owner.setRoot(group, owner.groups[e.home.layout.getIndexInShard(group)].computeRoot(s.end))
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
