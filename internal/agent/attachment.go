@@ -87,7 +87,7 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 		a.phase = phaseEnding
 	}
 	if a.key.Protocol == ProtocolVhostUser {
-		a.disk = newVhostDisk(a.getAccess, table.records.getRuntimePath(orderMarkerKind, a.key), table.records.getRuntimePath(stopFileKind, a.key))
+		a.disk = newVhostDisk(a.getAccess, a.throttle.Suspend, table.records.getRuntimePath(orderMarkerKind, a.key), table.records.getRuntimePath(stopFileKind, a.key))
 		if stop := a.disk.stop.getRecord(); record.ExpectedFingerprint != 0 && !stop.IsComplete && stop.Bases == nil {
 			a.disk.stop.saveFingerprint(record.ExpectedFingerprint)
 		}

@@ -14,7 +14,7 @@ import (
 //
 // A client that closes a connection repeats its unanswered requests on the next one, while the agent may still
 // have the originals in a buffer. So a closed connection submits nothing beside another one of its attachment.
-// What it has submitted before takes effect first, because both use one client.File.
+// What it has submitted before takes effect first, because the throttle releases it, and both use one client.File.
 //
 // The client of a half-closed connection may still wait for its replies. So that is drained instead, by a sibling's handshake
 // or request. A request cannot wait for the drain, so the remaining modifications that it overlaps fail.
@@ -28,7 +28,10 @@ func (d nbdDevice) GetProperties() block.Properties { return d.properties }
 
 func (d nbdDevice) GetDrainContext() context.Context { return d.connection.drainContext }
 
-func (d nbdDevice) HandleDrained() { d.connection.finishDrain() }
+func (d nbdDevice) HandleDrained() {
+	d.attachment.throttle.ReleaseQueued()
+	d.connection.finishDrain()
+}
 
 func (d nbdDevice) Submit(requests []*block.Request) {
 	d.attachment.submitMutex.Lock()
@@ -43,6 +46,7 @@ func (d nbdDevice) Submit(requests []*block.Request) {
 		requests = c.failOverwrittenRequests(requests) // A failed request overwrites nothing.
 		for _, sibling := range d.attachment.listConnections() {
 			if sibling != c && !sibling.isDrained() && !sibling.isOpen() {
+				d.attachment.throttle.ReleaseQueued()
 				sibling.startDrain()
 				sibling.recordOverwrites(requests)
 			}

@@ -94,6 +94,10 @@ func (b *snapshotBitmap) ListRuns(ctx context.Context, offset, length int64) (ru
 	return runs, nbd.Success
 }
 
+func (b *snapshotBitmap) GetIdentity() string {
+	return fmt.Sprintf("%d-%d", b.older.ID(), b.newer.ID())
+}
+
 // Close does not wait for a server, and a read-only file has nothing to save.
 func (b *snapshotBitmap) Close() {
 	go func() { _, _ = b.newer.Close(b.server.ctx), b.older.Close(b.server.ctx) }()

@@ -32,16 +32,20 @@ const (
 type vhostDisk struct {
 	*ringOrder
 	// sessionMutex makes a connection wait for the requests of its predecessor, which it would repeat.
-	sessionMutex sync.Mutex
-	isNew        atomic.Bool // This agent has made the attachment, and has served no connection of it.
-	getAccess    func() guest.Access
-	fetchedSize  atomic.Int64
-	sizeRequests chan struct{}
-	backlogs     ringBacklogs // Used only by watchStalls.
+	sessionMutex  sync.Mutex
+	isNew         atomic.Bool // This agent has made the attachment, and has served no connection of it.
+	getAccess     func() guest.Access
+	suspendLimits func() (resume func())
+	fetchedSize   atomic.Int64
+	sizeRequests  chan struct{}
+	backlogs      ringBacklogs // Used only by watchStalls.
 }
 
-func newVhostDisk(getAccess func() guest.Access, markerPath, stopPath string) *vhostDisk {
-	return &vhostDisk{getAccess: getAccess, ringOrder: newRingOrder(markerPath, loadStopFile(stopPath)), sizeRequests: make(chan struct{}, 1)}
+func newVhostDisk(getAccess func() guest.Access, suspendLimits func() (resume func()), markerPath, stopPath string) *vhostDisk {
+	return &vhostDisk{
+		getAccess: getAccess, suspendLimits: suspendLimits,
+		ringOrder: newRingOrder(markerPath, loadStopFile(stopPath)), sizeRequests: make(chan struct{}, 1),
+	}
 }
 
 func (d *vhostDisk) HandleResize() { sendSignal(d.sizeRequests) }

@@ -25,9 +25,13 @@ func (d *vhostDisk) GetFingerprint() (fingerprint uint64, hasStopped bool) {
 	return record.Fingerprint, record.IsComplete
 }
 
-// PrepareHandoff implements client.Observer.
+// PrepareHandoff implements client.Observer. The overtaken requests may be waiting for their limits.
 func (d *vhostDisk) PrepareHandoff(ctx context.Context) bool {
-	return d.getAccess().MayMigrate() && d.ringOrder.PrepareHandoff(ctx)
+	if !d.getAccess().MayMigrate() {
+		return false
+	}
+	defer d.suspendLimits()()
+	return d.ringOrder.PrepareHandoff(ctx)
 }
 
 func isRefusal(err error) bool {

@@ -26,6 +26,8 @@ type BitmapExports interface {
 type Bitmap interface {
 	// ListRuns describes a non-empty prefix of the given range.
 	ListRuns(ctx context.Context, offset, length int64) ([]Run, Errno)
+	// GetIdentity distinguishes the bitmap from any other that has had its name and export name.
+	GetIdentity() string
 	Close()
 }
 
@@ -56,6 +58,13 @@ func (h *handshake) openBitmaps(ctx context.Context, export string) error {
 		h.bitmaps = append(h.bitmaps, bitmap)
 	}
 	return nil
+}
+
+func listIdentities(bitmaps []Bitmap) (identities []string) {
+	for _, bitmap := range bitmaps {
+		identities = append(identities, bitmap.GetIdentity())
+	}
+	return identities
 }
 
 func (h *handshake) closeBitmaps() {

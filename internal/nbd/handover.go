@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -28,6 +29,7 @@ type State struct {
 	HasStructuredReplies bool     `json:"has_structured_replies"`
 	HasAllocationContext bool     `json:"has_allocation_context"`
 	BitmapNames          []string `json:"bitmap_names"`
+	BitmapIdentities     []string `json:"bitmap_identities"`
 	// Input precedes the socket's unread bytes: the unanswered requests in their order, and then what has been read of later ones.
 	Input []byte `json:"input"`
 	// Output is the replies that have not been written. It may start inside one.
@@ -54,6 +56,9 @@ func Resume(ctx context.Context, conn net.Conn, exports Exports, budget *MemoryB
 	_, err := h.openDevice(ctx, state.ExportName)
 	if err == nil {
 		err = context.Cause(ctx) // It may have interrupted the open.
+	}
+	if identities := listIdentities(h.bitmaps); err == nil && !slices.Equal(identities, state.BitmapIdentities) {
+		err = fmt.Errorf("bitmaps %q of export %q have the identities %q, expected %q", state.BitmapNames, state.ExportName, identities, state.BitmapIdentities)
 	}
 	if err == nil {
 		err = commit()
@@ -95,7 +100,7 @@ func (t *transmission) handOver(readError error) error {
 	}
 	buffered, _ := io.ReadAll(t.reader) // It ends at the closed socket.
 	return t.exports.(Keeper).KeepConnection(t.duplicate, State{
-		ExportName: t.exportName, Size: t.export.Size, BitmapNames: t.bitmapNames,
+		ExportName: t.exportName, Size: t.export.Size, BitmapNames: t.bitmapNames, BitmapIdentities: listIdentities(t.bitmaps),
 		HasStructuredReplies: t.hasStructuredReplies, HasAllocationContext: t.hasAllocationContext,
 		Input: slices.Concat(unanswered, t.incomplete, buffered), Output: output,
 	})

@@ -36,6 +36,7 @@ type Throttle struct {
 	limits          base.Limits
 	buckets         []bucket
 	queues          [directionCount][]queuedRequest
+	released        []queuedRequest // They start in this order, before those of queues.
 	suspensionCount int
 	isReleasing     bool // A goroutine is in releaseAndUnlock.
 	timer           *time.Timer
@@ -64,19 +65,27 @@ func (t *Throttle) Suspend() (resume func()) {
 	return func() { addSuspensions(-1) }
 }
 
+// ReleaseQueued starts the waiting requests before any that is submitted later. They still count.
+func (t *Throttle) ReleaseQueued() {
+	t.mutex.Lock()
+	t.suspensionCount++
+	t.releaseDueRequests()
+	t.suspensionCount--
+	t.releaseAndUnlock()
+}
+
 // Submit passes requests to sink, now or later. It does not block or keep the slice.
 func (t *Throttle) Submit(sink Sink, requests []*block.Request) {
 	if !t.isActive.Load() {
 		sink.Start(requests)
 		return
 	}
-	var flushes []*block.Request
 	t.mutex.Lock()
 	now := time.Now()
 	for _, request := range requests {
 		switch queued := (queuedRequest{request, sink, now}); request.Operation {
 		case block.Flush:
-			flushes = append(flushes, request)
+			t.released = append(t.released, queued)
 		case block.Read:
 			t.queues[directionRead] = append(t.queues[directionRead], queued)
 		default:
@@ -84,9 +93,6 @@ func (t *Throttle) Submit(sink Sink, requests []*block.Request) {
 		}
 	}
 	t.releaseAndUnlock()
-	if len(flushes) > 0 {
-		sink.Start(flushes)
-	}
 }
 
 func (t *Throttle) handleTimer() {
@@ -101,8 +107,9 @@ func (t *Throttle) releaseAndUnlock() {
 		return
 	}
 	t.isReleasing = true
-	sink, batch, dueTime := t.takeDueRequests()
-	for ; len(batch) > 0; sink, batch, dueTime = t.takeDueRequests() {
+	dueTime := t.releaseDueRequests()
+	for ; len(t.released) > 0; dueTime = t.releaseDueRequests() {
+		sink, batch := t.takeBatch()
 		t.mutex.Unlock()
 		sink.Start(batch)
 		t.mutex.Lock()
@@ -118,15 +125,23 @@ func (t *Throttle) releaseAndUnlock() {
 	}
 }
 
-// takeDueRequests removes and charges due requests that have one sink. Without any,
-// it returns the time at which the next one is due, or the zero time if none is queued.
-func (t *Throttle) takeDueRequests() (sink Sink, batch []*block.Request, dueTime time.Time) {
+// takeBatch removes the first released requests that have one sink.
+func (t *Throttle) takeBatch() (sink Sink, batch []*block.Request) {
+	for sink = t.released[0].sink; len(t.released) > 0 && t.released[0].sink == sink; t.released = t.released[1:] {
+		batch, t.released[0] = append(batch, t.released[0].Request), queuedRequest{}
+	}
+	return sink, batch
+}
+
+// releaseDueRequests charges the due requests, and moves them to released. It returns
+// the time at which the next one is due, or the zero time if none is queued.
+func (t *Throttle) releaseDueRequests() (dueTime time.Time) {
 	for now := time.Now(); ; {
 		selected, dueTime := t.selectQueue(now)
-		queue := &t.queues[selected]
-		if dueTime.IsZero() || dueTime.After(now) || sink != nil && (*queue)[0].sink != sink {
-			return sink, batch, dueTime
+		if dueTime.IsZero() || dueTime.After(now) {
+			return dueTime
 		}
+		queue := &t.queues[selected]
 		next := (*queue)[0]
 		for index := range t.buckets {
 			if b := &t.buckets[index]; b.appliesTo[selected] {
@@ -135,7 +150,7 @@ func (t *Throttle) takeDueRequests() (sink Sink, batch []*block.Request, dueTime
 		}
 		t.delayedNanoseconds.Add(int64(now.Sub(next.submitTime)))
 		(*queue)[0] = queuedRequest{}
-		sink, batch, *queue = next.sink, append(batch, next.Request), (*queue)[1:]
+		t.released, *queue = append(t.released, next), (*queue)[1:]
 	}
 }
 

@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -127,5 +128,28 @@ func TestSuspensionReleasesRequestsAndKeepsTheMeanRate(t *testing.T) {
 		}
 		g.requireRates(5*time.Second, map[block.Operation]float64{block.Write: 0})
 		g.requireRates(10*time.Second, map[block.Operation]float64{block.Write: 10})
+	})
+}
+
+type recordingSink struct{ operations []block.Operation }
+
+func (s *recordingSink) Start(requests []*block.Request) {
+	for _, request := range requests {
+		s.operations = append(s.operations, request.Operation)
+	}
+}
+
+func TestReleasedRequestsPrecedeLaterOnesAndStillCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		var sink recordingSink
+		throttle.SetLimits(base.Limits{WriteIOPS: base.Limit{Rate: 1}})
+		throttle.Submit(&sink, []*block.Request{{Operation: block.Write}, {Operation: block.Write}, {Operation: block.Write}})
+		throttle.ReleaseQueued()
+		throttle.Submit(&sink, []*block.Request{{Operation: block.Flush}, {Operation: block.Read}, {Operation: block.Write}})
+		time.Sleep(2 * time.Second)
+		if expected := []block.Operation{block.Write, block.Write, block.Write, block.Flush, block.Read}; !slices.Equal(sink.operations, expected) {
+			t.Errorf("started %v, expected %v", sink.operations, expected)
+		}
 	})
 }
