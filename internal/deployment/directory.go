@@ -3,6 +3,7 @@ package deployment
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,13 +92,18 @@ func (d Directory) ensureCredentials(identity pki.Identity) error {
 	return d.IssueCredentials(identity, pki.DefaultLifetime)
 }
 
-// createSecrets generates the authority and the servers' secret of a new cluster.
+// createSecrets generates the authority, and the servers' secret unless the operator has kept one. That is the key of every archive.
 func (d Directory) createSecrets() error {
 	if err := atomicfile.CreateDirectory(string(d)); err != nil {
 		return err
 	}
-	if err := pki.CreateSecret(d.joinPath(secretFileName)); err != nil {
-		return err
+	if path := d.joinPath(secretFileName); !isPresent(path) {
+		if copies, _ := fs.Glob(os.DirFS(string(d)), "*/"+secretFileName); len(copies) > 0 { // The pattern is valid.
+			return fmt.Errorf("%s is missing, and a new secret would replace %s; copy that file there", path, d.joinPath(copies[0]))
+		}
+		if err := pki.CreateSecret(path); err != nil {
+			return err
+		}
 	}
 	return createAuthority(d.joinPath(authorityFileName))
 }

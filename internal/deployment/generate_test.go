@@ -166,3 +166,21 @@ func TestAuthorityRotationRevokesWithoutDowntime(t *testing.T) {
 		t.Error("a certificate of the old authority is still accepted")
 	}
 }
+
+func TestGenerateNeverReplacesASecretWithANewOne(t *testing.T) {
+	const secret = "a secret that the operator has kept"
+	directory := Directory(t.TempDir())
+	path, serverPath := directory.joinPath(secretFileName), directory.joinPath("server0", secretFileName)
+	require.NoError(t, os.Mkdir(filepath.Dir(serverPath), 0o700))
+	require.NoError(t, os.WriteFile(serverPath, []byte(secret), 0o600))
+	if err := directory.Generate(loadExample(t), Hooks{}); err == nil || !strings.Contains(err.Error(), serverPath) {
+		t.Fatalf("Generate returned %v, expected it to name %s", err, serverPath)
+	}
+	require.NoError(t, os.Rename(serverPath, path))
+	require.NoError(t, directory.Generate(loadExample(t), Hooks{}))
+	for _, path := range []string{path, serverPath} {
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, string(actual), secret)
+	}
+}

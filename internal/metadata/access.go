@@ -173,8 +173,15 @@ func (s *State) checkAvailable(file File) error {
 	return cmp.Or(file.checkNotRollingBack(), s.checkUnitsReady(file))
 }
 
-func (s *State) checkUnitsReady(file File) error {
-	for _, id := range s.ListFileUnits(file) {
+func (s *State) checkUnitsReady(file File) error { return s.checkEachUnitReady(s.ListFileUnits(file)) }
+
+// checkHandleUnitsReady precedes a change of the layers of file, which needs the table of every unit with a handle.
+func (s *State) checkHandleUnitsReady(file File) error {
+	return s.checkEachUnitReady(s.ListFileAndHandleUnits(file))
+}
+
+func (s *State) checkEachUnitReady(ids []base.UnitID) error {
+	for _, id := range ids {
 		unit, _ := s.units.Get(id)
 		if err := s.checkUnitReady(unit); err != nil {
 			return err

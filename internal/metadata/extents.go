@@ -84,7 +84,8 @@ func (s *State) Seek(file File, start base.FileOffset, findData bool) (offset ba
 // HasCommittedExtents reports whether a file has storage that every layout lists.
 func (s *State) HasCommittedExtents(id base.FileID) bool {
 	file, _ := s.files.Get(id)
-	return s.committed.rows.HasGroup(id) || len(s.GetLayer(file.Layering.Layer).Handles) > 0
+	hasExtents := func(level Layer) bool { return s.committed.rows.HasGroup(level.File) }
+	return s.committed.rows.HasGroup(id) || len(s.GetLayer(file.Layering.Layer).Handles) > 0 && slices.ContainsFunc(s.getLayerView(file.Layering.Layer).levels, hasExtents)
 }
 
 // GetAllocatedBytes returns the storage that a file owns.
@@ -104,15 +105,45 @@ func (s *State) ListFileUnits(file File) []base.UnitID {
 	return units
 }
 
-// listStorageUnits returns every unit on which file owns storage, or on which its layer has a handle outside a LayerTransfer.
+// listStorageUnits returns every unit on which file owns storage, or can read some through its layer.
 func (s *State) listStorageUnits(file File) []base.UnitID {
 	units := s.usage.Keys(file.ID)
 	if file.IsLayered() {
-		layer := s.GetLayer(file.Layering.Layer)
-		units = append(units, slices.DeleteFunc(layer.ListUnits(), func(unit base.UnitID) bool { return s.isTransferring(layer.File, unit) })...)
+		units = append(units, slices.DeleteFunc(s.listHandleUnits(file), func(unit base.UnitID) bool { return s.isHandleUnused(file, unit) })...)
 		slices.Sort(units)
 	}
 	return slices.Compact(units)
+}
+
+// listHandleUnits returns the units on which the layer of file has a handle outside a LayerTransfer.
+func (s *State) listHandleUnits(file File) []base.UnitID {
+	layer := s.GetLayer(file.Layering.Layer)
+	return slices.DeleteFunc(layer.ListUnits(), func(unit base.UnitID) bool { return s.isTransferring(layer.File, unit) })
+}
+
+// isHandleUnused reports whether no image whose extents the layer of file sees has one on unit. Each head passes its
+// handles on, so they outlast the extents. Only changes of layers then need that unit, and its removal loses nothing.
+func (s *State) isHandleUnused(file File, unit base.UnitID) bool {
+	for id := file.Layering.Layer; id != 0; {
+		owner := s.GetLayer(id).File
+		if _, hasStorage := s.usage.Get(owner, unit); hasStorage {
+			return false
+		}
+		image, _ := s.findFileOrDeleted(owner)
+		id = image.Layering.Parent
+	}
+	return s.GetClusterVersion() >= base.ClusterVersion8
+}
+
+// ListFileAndHandleUnits returns ListFileUnits, and the units on which file has only an unused handle.
+func (s *State) ListFileAndHandleUnits(file File) []base.UnitID {
+	units := s.ListFileUnits(file)
+	for _, unit := range s.listHandleUnits(file) {
+		if !slices.Contains(units, unit) {
+			units = append(units, unit)
+		}
+	}
+	return units
 }
 
 func (s *State) isCommitted(id base.FileID, r base.FileRange) bool {

@@ -272,7 +272,7 @@ func (s *State) getPreparedLayer(id LayerID) (Layer, error) {
 	return s.GetLayer(id), nil
 }
 
-// dropUnitLayers takes the handles on a unit that is being removed from the layers of deleted files.
+// dropUnitLayers takes the handles on a unit that is being removed from the layers. Only deleted files have extents there.
 func (s *State) dropUnitLayers(unit base.UnitID) {
 	for _, id := range s.layersByHandle.Values(unit) {
 		layer := s.GetLayer(id)

@@ -49,7 +49,7 @@ func (s *State) CheckLayeredRelocation(command BeginRelocation) error {
 
 func (r layeredRelocation) checkImage() error {
 	s := r.state
-	if err := cmp.Or(r.image.checkNotSnapshot(), s.checkLayersAtRest(r.File), s.checkAvailable(r.image)); err != nil {
+	if err := cmp.Or(r.image.checkNotSnapshot(), s.checkLayersAtRest(r.File), s.checkAvailable(r.image), s.checkHandleUnitsReady(r.image)); err != nil {
 		return err
 	}
 	if clone, found := s.FindLeafClone(r.File); found {

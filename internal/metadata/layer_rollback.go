@@ -37,7 +37,7 @@ func (s *State) CheckRollback(command BeginRollback) error {
 	if err := s.CheckNotInUse(image); err != nil && !command.Force {
 		return err
 	}
-	return cmp.Or(s.checkAvailable(image), s.checkLayersAtRest(image.ID))
+	return cmp.Or(s.checkAvailable(image), s.checkHandleUnitsReady(image), s.checkLayersAtRest(image.ID))
 }
 
 func (c BeginRollback) apply(s *State) (None, error) {

@@ -127,13 +127,13 @@ func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, err error) {
 	if len(s.snapshotsByName.Keys(image.ID)) >= MaxSnapshotsPerImage {
 		return image, fmt.Errorf("%w: image %q has %d snapshots", ErrLimit, image.Image.Name, MaxSnapshotsPerImage)
 	}
-	for _, id := range s.ListFileUnits(image) {
+	for _, id := range s.ListFileAndHandleUnits(image) {
 		if unit, _ := s.units.Get(id); unit.Draining || unit.Conversion != ConversionNone {
 			return image, fmt.Errorf("%w: unit %q of image %q is being drained or converted; wait for that", ErrLayered, unit.Name, image.Image.Name)
 		}
 	}
 	_, err = s.checkNewSnapshotName(image, spec.Name)
-	return image, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image), s.checkLayersAtRest(image.ID))
+	return image, cmp.Or(image.checkNotSnapshot(), err, s.checkAvailable(image), s.checkHandleUnitsReady(image), s.checkLayersAtRest(image.ID))
 }
 
 func (s *State) checkSpaceForSnapshot(id base.UnitID) error {

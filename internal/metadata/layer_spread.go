@@ -89,7 +89,7 @@ func (s *State) listFlatCopies(original base.FileID) (copies []Snapshot) {
 
 // checkClonable fails while a snapshot can get no clone.
 func (s *State) checkClonable(snapshot Snapshot) error {
-	for _, id := range s.ListFileUnits(snapshot.File) {
+	for _, id := range s.ListFileAndHandleUnits(snapshot.File) {
 		if unit, _ := s.units.Get(id); unit.Draining {
 			return fmt.Errorf("%w: unit %q of snapshot %q is being drained; wait for that", ErrLayered, unit.Name, snapshot.Image.Name)
 		}
@@ -97,7 +97,7 @@ func (s *State) checkClonable(snapshot Snapshot) error {
 	if len(s.getLayerView(snapshot.Layering.Layer).levels) > MaxCloneDepth {
 		return fmt.Errorf("%w: %q already inherits from %d levels of images", ErrLimit, snapshot.Image.Name, MaxCloneDepth)
 	}
-	return cmp.Or(s.checkUnitsReady(snapshot.File), s.checkLayersAtRest(snapshot.ImageID))
+	return cmp.Or(s.checkHandleUnitsReady(snapshot.File), s.checkLayersAtRest(snapshot.ImageID))
 }
 
 // cloneSources places the clones of one command among equal snapshots.

@@ -336,7 +336,11 @@ func (c RemoveUnit) apply(s *State) (None, error) {
 
 func (s *State) getUnusedUnit(id base.UnitID) (Unit, error) {
 	unit, err := s.GetUnit(id)
-	if files := s.ListUnitFiles(id); err == nil && len(files) > 0 {
+	files := slices.DeleteFunc(s.ListUnitFiles(id), func(fileID base.FileID) bool {
+		file, exists := s.files.Get(fileID)
+		return exists && !slices.Contains(s.ListFileUnits(file), id) // It has only an unused handle.
+	})
+	if err == nil && len(files) > 0 {
 		err = fmt.Errorf("unit %q is %w by %d files: drain it first", unit.Name, ErrInUse, len(files))
 	}
 	return unit, err

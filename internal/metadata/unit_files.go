@@ -10,7 +10,7 @@ import (
 )
 
 // tallies.unitFiles counts the rows that tie a file to a unit: its home, its storage, and the handles of the layers that
-// it has written or that it is the snapshot of. So it has every file for which ListFileUnits names the unit, and a few more.
+// it has written or that it is the snapshot of. So it has every file for which ListFileAndHandleUnits names the unit, and a few more.
 
 const unitPrefixLength = 4
 
@@ -35,7 +35,7 @@ func (t *tallies) observeLayer(layer Layer, sign int64) {
 	}
 }
 
-// scanUnitFiles iterates, by id, over the files for which ListFileUnits names unit, including deleted ones.
+// scanUnitFiles iterates, by id, over the files for which ListFileAndHandleUnits names unit, including deleted ones.
 func (s *State) scanUnitFiles(unit base.UnitID) iter.Seq[File] {
 	return func(yield func(File) bool) {
 		first := encodeUnitFile(unit, 0)
@@ -44,7 +44,7 @@ func (s *State) scanUnitFiles(unit base.UnitID) iter.Seq[File] {
 				return
 			}
 			file, found := s.findFileOrDeleted(base.FileID(binary.BigEndian.Uint64([]byte(key[unitPrefixLength:]))))
-			if found && slices.Contains(s.ListFileUnits(file), unit) && !yield(file) {
+			if found && slices.Contains(s.ListFileAndHandleUnits(file), unit) && !yield(file) {
 				return
 			}
 		}
@@ -70,7 +70,7 @@ func (s *State) ListUnitFiles(unit base.UnitID) (ids []base.FileID) {
 func (c *checker) checkUnitFiles() {
 	for _, files := range []iter.Seq2[base.FileID, File]{c.files.All(), c.deletedFiles.All()} {
 		for id, file := range files {
-			for _, unit := range c.ListFileUnits(file) {
+			for _, unit := range c.ListFileAndHandleUnits(file) {
 				if c.tallies.unitFiles.Get(encodeUnitFile(unit, id)) <= 0 {
 					c.report("file %d is missing from the files of unit %d", id, unit)
 				}

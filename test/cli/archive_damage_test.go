@@ -1,6 +1,9 @@
 package cli_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -28,4 +31,33 @@ func TestLabelThatAZeroingRepairsStillNamesTheArchive(t *testing.T) {
 	o.restoreFromArchive()
 	o.requireImages("later")
 	requireImageContents(t, o.CLI, "later", data)
+}
+
+// One unit has no archive, and one is a third-party target, which the leader dates by its label.
+func TestReplacedSecretRewritesEveryLabel(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 3}), generateData(1, mebibyte)
+	o.RunCLI("unit", "add", "san0", "--url", startThirdPartyUnit(t))
+	o.importImage("vm1", "san0", data)
+	o.waitForMembers(3)
+	server := o.Servers[0]
+	server.Kill()
+	secret, secretPath := bytes.Repeat([]byte("new secret"), 4), filepath.Join(filepath.Dir(server.ConfigPath), "cluster.secret")
+	require.NoError(t, os.WriteFile(secretPath, secret, 0o600))
+	require.NoError(t, os.Remove(filepath.Join(server.DataDirectory, "cluster-id.v1")))
+	o.startNodes(server)
+	o.GetLeader()
+	o.RequireHealthy()
+	o.importImage("vm2", "unit0", data)
+	testcluster.WaitUntil(t, "the leader has rewritten the label of the unit without an archive", func() bool {
+		log, err := os.ReadFile(server.LogPath)
+		return err == nil && bytes.Contains(log, []byte("rewrote a lost label"))
+	})
+
+	o.eraseNodes(server)
+	require.NoError(t, os.WriteFile(secretPath, append(secret, 'x'), 0o600))
+	requireFailure(t, o.CLI, "cluster.secret", o.newArchiveRestoreCommand()...)
+	require.NoError(t, os.WriteFile(secretPath, secret, 0o600))
+	o.restoreFromArchive()
+	requireImageContents(t, o.CLI, "vm1", data)
+	requireImageContents(t, o.CLI, "vm2", data)
 }

@@ -222,3 +222,12 @@ func TestFormat1IsReadable(t *testing.T) {
 		t.Fatalf("read label %+v, snapshot %q and commands %q", label, snapshot, commands)
 	}
 }
+
+func TestLabelOfAnotherKeyIsNotAbsent(t *testing.T) {
+	disk, group := newMemoryDisk(), GetLabelGroups(allocatableSize)[0]
+	_, err := disk.newVolume(t, 2).ReadLabel(group)
+	require.NoError(t, err)
+	require.NoError(t, disk.newVolume(t, 1).WriteLabel(group, Label{}))
+	_, err = disk.newVolume(t, 2).ReadLabel(group)
+	require.ErrorIs(t, err, ErrUndecryptable)
+}

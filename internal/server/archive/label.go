@@ -18,12 +18,23 @@ const (
 	labelGroupSize  = 2 * labelCopyCount * base.BlockSize
 )
 
+// ErrUndecryptable means that a unit has a label, but none that the key authenticates. It says nothing about the disk's age.
+var ErrUndecryptable = errors.New("its label cannot be decrypted, so cluster.secret is not the one that the servers used, or the label is damaged")
+
+// IsLabelBlock reports whether block starts like a version of a label, under any key.
+func IsLabelBlock(block []byte) bool { return hasFrameHeader(block, 0) }
+
 // GetLabelGroups returns the blocks in which a unit with size bytes of allocatable space can have its label.
 func GetLabelGroups(size uint64) [labelGroupCount]base.DeviceRange {
 	return [...]base.DeviceRange{
 		base.NewRange(base.DeviceOffset(size+labelGroupSize), labelGroupSize),
 		base.NewRange(base.DeviceOffset(size+3*labelGroupSize), labelGroupSize),
 	}
+}
+
+// GetLabelGroupBefore returns the group that ends at end.
+func GetLabelGroupBefore(end base.DeviceOffset) base.DeviceRange {
+	return base.DeviceRange{Start: end - min(end, labelGroupSize), End: end}
 }
 
 // Label is the part of a unit that a restore can find without any metadata. It is zero on a unit that has none.
@@ -37,8 +48,9 @@ type Label struct {
 	ZeroingHash base.ChainHash
 }
 
-// ReadLabel returns the newest label in groups. It fails if neither copy of a version can be read.
+// ReadLabel returns the newest label in groups. It fails if neither copy of a version can be read, or with ErrUndecryptable.
 func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) {
+	hasLabelBlock := false
 	for _, group := range groups {
 		blocks, groupErr := v.device.ReadBlocks(group)
 		failureCount := 0
@@ -51,6 +63,7 @@ func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) 
 				reader.buffer = blocks[offset:][:base.BlockSize]
 			}
 			label, err := reader.readLabel()
+			hasLabelBlock = hasLabelBlock || len(reader.buffer) > 0 && IsLabelBlock(reader.buffer)
 			if err != nil {
 				if failureCount++; failureCount == labelCopyCount {
 					return Label{}, fmt.Errorf("read the label: %w", err)
@@ -59,6 +72,9 @@ func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) 
 				newest = label
 			}
 		}
+	}
+	if hasLabelBlock && newest.Sequence == 0 {
+		return newest, ErrUndecryptable
 	}
 	return newest, nil
 }

@@ -101,6 +101,10 @@ func getAuthenticatedData(frame []byte, offset uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clone(frame[:frameHeaderSize]), offset)
 }
 
+func hasFrameHeader(block []byte, id LogID) bool {
+	return string(block[:len(frameMagic)]) == frameMagic && LogID(binary.BigEndian.Uint64(block[len(frameMagic):])) == id
+}
+
 // frameReader reads the frames of one area, MaxReadSize bytes at a time.
 type frameReader struct {
 	Volume
@@ -117,11 +121,10 @@ func (r *frameReader) readFrame(offset uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields := header[len(frameMagic):]
-	if string(header[:len(frameMagic)]) != frameMagic || LogID(binary.BigEndian.Uint64(fields)) != r.id {
+	if !hasFrameHeader(header, r.id) {
 		return nil, errNoFrame
 	}
-	length := int(binary.BigEndian.Uint32(fields[8:]))
+	length := int(binary.BigEndian.Uint32(header[len(frameMagic)+8:]))
 	frame, err := r.readRange(offset, getFrameSize(length))
 	if err != nil {
 		return nil, err

@@ -94,11 +94,15 @@ func (c *Coordinator) waitForArchive(ctx context.Context, request units.ArchiveR
 }
 
 // listUnitsOfFiles returns the home and extent units of those files that exist.
-func (c *Coordinator) listUnitsOfFiles(files ...base.FileID) (ids []base.UnitID) {
+func (c *Coordinator) listUnitsOfFiles(files ...base.FileID) []base.UnitID {
+	return c.listUnitsWith((*metadata.State).ListFileUnits, files)
+}
+
+func (c *Coordinator) listUnitsWith(listUnits func(*metadata.State, metadata.File) []base.UnitID, files []base.FileID) (ids []base.UnitID) {
 	c.View(func(state *metadata.State) {
 		for _, id := range files {
 			if file, err := state.GetFile(id); err == nil {
-				ids = append(ids, state.ListFileUnits(file)...)
+				ids = append(ids, listUnits(state, file)...)
 			}
 		}
 	})

@@ -62,7 +62,7 @@ func (d *fileDrain) runStep(ctx context.Context) (jobs.Progress, error) {
 	d.coordinator.View(func(state *metadata.State) {
 		unit, _ := state.GetUnit(d.unit)
 		file, err := state.GetFile(d.file)
-		hasWork = err == nil && !file.IsSnapshot() && unit.Draining && state.IsUnitReady(unit) && slices.Contains(state.ListFileUnits(file), d.unit)
+		hasWork = err == nil && !file.IsSnapshot() && unit.Draining && state.IsUnitReady(unit) && slices.Contains(state.ListFileAndHandleUnits(file), d.unit)
 		if d.unreadable != nil {
 			command.Excluded = d.unreadable.blocks
 		}

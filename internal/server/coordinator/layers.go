@@ -43,7 +43,7 @@ func (c *Coordinator) retryDuringFailover(ctx context.Context, files []base.File
 }
 
 func (c *Coordinator) areUnitsInService(files []base.FileID) bool {
-	return !slices.ContainsFunc(c.listUnitsOfFiles(files...), func(id base.UnitID) bool {
+	return !slices.ContainsFunc(c.listUnitsWith((*metadata.State).ListFileAndHandleUnits, files), func(id base.UnitID) bool {
 		unit, _ := Query(c, func(state *metadata.State) (metadata.Unit, error) { return state.GetUnit(id) })
 		return unit.Status != metadata.UnitInService
 	})

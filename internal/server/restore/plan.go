@@ -88,7 +88,10 @@ func (p *archivePlanner) readUnit(ctx context.Context, r *unitReading) {
 	var label archive.Label
 	volume, err := openVolume(ctx, p.access, survey.Disk{Spec: unit.UnitSpec, ReadBlocks: r.ReadBlocks})
 	if err == nil {
-		label, err = volume.ReadLabel(units.GetLabelGroup(unit))
+		label, err = units.ReadUnitLabel(volume, unit, p.Base.GetArchive())
+	}
+	if label.Log.ID != 0 && label.Zeroing.StartedIndex == 0 && unit.Archive.Zeroing.CompletedIndex > 0 {
+		err = errors.New("its label has an archive, but no zeroing stamp")
 	}
 	if err != nil {
 		r.stamp, r.readFailure = unit.Archive.Zeroing, err

@@ -3,7 +3,6 @@ package restore
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -123,7 +122,7 @@ func (r *restorer) selectBase(found *searchResult) (*metadata.State, error) {
 		for _, damaged := range found.copies {
 			err = errors.Join(err, fmt.Errorf("%s: %w", damaged.Name, damaged.failure))
 		}
-		return nil, err
+		return nil, errors.Join(err, found.labelFailure)
 	case r.backup == nil:
 		return found.state, nil
 	case found.state == nil:
@@ -140,11 +139,9 @@ func (r *restorer) selectBase(found *searchResult) (*metadata.State, error) {
 // checkReuseLogsAreOpen refuses a backup from before the archive if the reuse logs no longer say what has happened since.
 func (r *restorer) checkReuseLogsAreOpen(found *searchResult) error {
 	for _, disk := range found.labeledDisks {
-		isOwn := func(unit metadata.Unit) bool {
-			return bytes.Equal(unit.Designator, disk.Spec.Designator) && unit.Incarnation == disk.Spec.Incarnation
-		}
-		if !r.backup.IsArchiveActive() && slices.ContainsFunc(r.backup.ListUnits(), isOwn) {
-			return fmt.Errorf("the backup precedes the archive that %s has used since, and no archive can be read; start the units that have one, or give a later backup", disk.Name)
+		if _, isOwn := findUnit(r.backup.ListUnits(), disk); isOwn && !r.backup.IsArchiveActive() {
+			const format = "the backup precedes the archive that %s has used since, and no archive can be read; start the units that have one, or give a later backup"
+			return errors.Join(fmt.Errorf(format, disk.Name), found.labelFailure)
 		}
 	}
 	return nil

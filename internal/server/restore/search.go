@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -33,8 +31,10 @@ type searchResult struct {
 	state  *metadata.State
 	source *archiveCopy
 	copies []*archiveCopy
-	// labeledDisks have a label, so their reuse logs are closed.
-	labeledDisks []survey.Disk
+	// labeledDisks have a label, so their reuse logs are closed. unlabeledDisks have none at the offsets that were read.
+	labeledDisks, unlabeledDisks []survey.Disk
+	// labelFailure says why some labels could not be read.
+	labelFailure error
 }
 
 // findNewestArchive reads the archive of every disk that the backup, the configuration, a URL or another archive names.
@@ -50,13 +50,19 @@ func findNewestArchive(ctx context.Context, search *survey.DiskSearch, backup *m
 		known = append(known, metadata.Unit{Replicas: search.ListSlots(named)})
 		disks, err := search.OpenDisks(ctx, known)
 		if err == nil {
-			err = result.readLabels(ctx, search.Config, disks)
+			err = result.readLabels(ctx, search.Config, append(disks, result.takeGrownDisks(known)...), listLabelGroups)
 		}
 		if err != nil {
 			return nil, err
 		}
 		previous := result.state
-		if err := cmp.Or(result.replayNewest(backup), ctx.Err()); err != nil || result.state == previous {
+		err = result.replayNewest(backup)
+		if err == nil && result.state == nil && (backup == nil || backup.IsArchiveActive()) {
+			if err = result.scanGrownDisks(ctx, search.Config, known); err == nil {
+				err = result.replayNewest(backup)
+			}
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil || result.state == previous {
 			return result, cmp.Or(err, result.checkHistories(backup))
 		}
 	}
@@ -64,42 +70,6 @@ func findNewestArchive(ctx context.Context, search *survey.DiskSearch, backup *m
 
 func openVolume(ctx context.Context, access survey.Config, disk survey.Disk) (archive.Volume, error) {
 	return access.OpenVolume(disk.Spec, archive.Device{ReadBlocks: func(blocks base.DeviceRange) ([]byte, error) { return disk.ReadBlocks(ctx, blocks) }})
-}
-
-// readLabels skips what is unreadable. The plan reads each unit that it keeps again, and names that.
-func (r *searchResult) readLabels(ctx context.Context, access survey.Config, disks []survey.Disk) error {
-	labels, copies := make([]archive.Label, len(disks)), make([]archiveCopy, len(disks))
-	var group sync.WaitGroup
-	defer group.Wait()
-	for index, disk := range disks {
-		volume, err := openVolume(ctx, access, disk)
-		if err != nil {
-			return err
-		}
-		group.Go(func() {
-			for _, blocks := range archive.GetLabelGroups(disk.Spec.Size) {
-				if label, _ := volume.ReadLabel(blocks); label.Sequence > labels[index].Sequence {
-					labels[index] = label
-				}
-			}
-			log := labels[index].Log
-			_ = volume.FindEnd(&log) // It advances as far as it can read.
-			copies[index] = archiveCopy{Disk: disk, volume: volume, log: log, lastIndex: volume.FindLastIndex(log)}
-		})
-	}
-	group.Wait()
-	for index, label := range labels {
-		if label.Sequence > 0 {
-			r.labeledDisks = append(r.labeledDisks, disks[index])
-		}
-		if label.Log.ID != 0 {
-			r.copies = append(r.copies, &copies[index])
-		}
-	}
-	slices.SortStableFunc(r.copies, func(a, b *archiveCopy) int {
-		return cmp.Or(cmp.Compare(b.log.End.Position.Index, a.log.End.Position.Index), cmp.Compare(a.Name, b.Name))
-	})
-	return nil
 }
 
 var errForked = errors.New("the archives differ")

@@ -123,3 +123,12 @@ func startsRecordFrom(block []byte, minSequence uint64) bool {
 	magic := string(block[:len(recordMagic)])
 	return (magic == recordMagic || magic == extendedRecordMagic) && binary.BigEndian.Uint64(block[len(magic):]) >= minSequence
 }
+
+// DecodeIncarnation returns the incarnation of the record or stamp in block.
+func DecodeIncarnation(block []byte) (incarnation uint64, isValid bool) {
+	if string(block[:len(stampMagic)]) == stampMagic {
+		return binary.BigEndian.Uint64(block[len(stampMagic):]), true
+	}
+	record, isValid := DecodeRecord(block)
+	return record.Extension.Incarnation, isValid
+}

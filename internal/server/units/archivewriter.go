@@ -34,12 +34,19 @@ var errNoArea = errors.New("the unit lacks zeroed space for the archive")
 // goroutine releases the areas, so no write of this term reaches them afterwards.
 func (l *link) keepArchive(ctx context.Context) {
 	status, preallocated := &l.archiveStatus, map[base.DeviceRange]bool{}
-	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
+	isLabelReadable := false
+	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
 		var err error
 		switch isSelected, session := status.isSelected.Load(), l.dataSession.Load(); {
 		case isSelected == nil || l.archive.isAhead.Load():
 		case !*isSelected && unit.Archive.HasAreas():
 			_, err = metastore.Propose(l.leader, metadata.ReleaseArchiveAreas{Unit: l.id})
+		case !*isSelected && !isLabelReadable && isReady && session != nil && unit.Archive.Zeroing.CompletedIndex > 0:
+			repairErr := l.repairLabel(ctx, unit) // Its failure is none of the archive's.
+			if isLabelReadable = repairErr == nil; !isLabelReadable {
+				l.logFailure(ctx, "cannot repair the label", repairErr)
+				wait.Sleep(ctx, pollInterval)
+			}
 		case *isSelected && session != nil && session.Err() == nil:
 			w := archiveWriter{link: l, session: session, isPreallocated: preallocated, areaIndex: -1}
 			err = w.run(ctx)

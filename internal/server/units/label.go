@@ -56,14 +56,29 @@ func GetLabelGroup(unit metadata.Unit) base.DeviceRange {
 	return groups[0]
 }
 
+// ReadUnitLabel returns the label of unit. Release 0.4.0 dropped the stamp when it replaced a label that it could not
+// decrypt. The snapshot that it wrote then dates the disk instead, if that lies between the last zeroing of unit and state.
+func ReadUnitLabel(volume archive.Volume, unit metadata.Unit, state metadata.Archive) (archive.Label, error) {
+	label, err := volume.ReadLabel(GetLabelGroup(unit))
+	if index := label.Log.Start.Position.Index; label.Zeroing == (base.ZeroingStamp{}) && index > unit.Archive.Zeroing.CompletedIndex && index <= state.Position.Index {
+		label.Zeroing = unit.Archive.Zeroing
+	}
+	return label, err
+}
+
+// isLabelLost reports whether err, from ReadUnitLabel, lasts until the label is rewritten.
+func isLabelLost(err error) bool {
+	return scsi.GetSense(err).Key == scsi.MediumError || errors.Is(err, archive.ErrUndecryptable)
+}
+
 // readLabel replaces an unreadable label by the one that the metadata describes, without a log. It checks the label once per session.
 func (l *link) readLabel(volume archive.Volume, unit metadata.Unit) (archive.Label, error) {
 	if l.leader.GetArchive().Phase != metadata.ArchiveActive {
 		return archive.Label{}, nil
 	}
 	session := l.dataSession.Load()
-	label, err := volume.ReadLabel(GetLabelGroup(unit))
-	if scsi.GetSense(err).Key == scsi.MediumError {
+	label, err := ReadUnitLabel(volume, unit, l.leader.GetArchive())
+	if isLabelLost(err) {
 		return archive.Label{Zeroing: unit.Archive.Zeroing}, nil
 	}
 	if err == nil && l.labelSession.Load() != session {
@@ -135,6 +150,20 @@ func (l *link) updateLabelUnsettled(ctx context.Context, unit metadata.Unit, upd
 	return l.updateLabel(ctx, volume, update)
 }
 
+// repairLabel rewrites a lost label, as after a change of the cluster's secret. On a unit with an archive, the writer does that.
+func (l *link) repairLabel(ctx context.Context, unit metadata.Unit) error {
+	volume, err := l.newVolume(unit, l.RunRead)
+	if err == nil {
+		_, err = ReadUnitLabel(volume, unit, l.leader.GetArchive())
+	}
+	if cause := err; isLabelLost(cause) {
+		if err = l.updateLabelUnsettled(ctx, unit, func(*archive.Label) {}); err == nil {
+			l.logger.Warn("rewrote a lost label", "cause", cause)
+		}
+	}
+	return err
+}
+
 // needsZeroingStamp reports whether the label of unit may not date its disk in this history. An empty batch ends that.
 func needsZeroingStamp(unit metadata.Unit, state metadata.Archive) bool {
 	return unit.Archive.Zeroing.CompletedIndex < max(state.FirstIndex, unit.Archive.ForgottenIndex)
@@ -189,10 +218,10 @@ func (l *link) verifyLabel(unit metadata.Unit, readBlocks reuselog.BlockReader) 
 	if err != nil || state.Phase != metadata.ArchiveActive {
 		return err
 	}
-	label, err := volume.ReadLabel(GetLabelGroup(unit))
+	label, err := ReadUnitLabel(volume, unit, state)
 	if err == nil {
 		return CheckZeroingStamp(label.Zeroing, unit, state)
-	} else if scsi.GetSense(err).Key == scsi.MediumError {
+	} else if isLabelLost(err) {
 		return nil
 	}
 	return err

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -15,9 +16,13 @@ import (
 type Disk struct {
 	// Name is that of the replica, or of the third-party unit.
 	Name string
-	// Spec has the unit's identity and size.
+	// Spec has the unit's identity and size. A disk that has grown gives a wrong size, or none and no Incarnation.
 	Spec       metadata.UnitSpec
 	ReadBlocks func(context.Context, base.DeviceRange) ([]byte, error)
+
+	deviceSize uint64
+	// isHole reports whether the disk says that blocks are deallocated.
+	isHole func(ctx context.Context, blocks base.DeviceRange) bool
 }
 
 // DiskSearch opens each address once, before a restore has a state to survey. Its caller calls Close before Begin.
@@ -76,15 +81,26 @@ func (s *DiskSearch) OpenDisks(ctx context.Context, known []metadata.Unit) ([]Di
 
 func (s *DiskSearch) openDisk(ctx context.Context, unit metadata.Unit, address metadata.Replica) (device Device, disk Disk, isUsable bool) {
 	if unit.ThirdParty {
-		device = &thirdPartyDevice{Config: s.Config}
-		_, err := device.inspect(ctx, &unit)
-		return device, Disk{unit.Name, unit.UnitSpec, device.ReadBlocks}, err == nil
+		target := &thirdPartyDevice{Config: s.Config}
+		_, err := target.openProbe(ctx, &unit)
+		if err == nil {
+			_, err = units.CheckIncarnation(ctx, target.session, &unit)
+		}
+		disk = Disk{Name: unit.Name, Spec: unit.UnitSpec, ReadBlocks: target.ReadBlocks, isHole: target.isHole}
+		if err == nil || unit.ID == 0 && errors.Is(err, reuselog.ErrNoReuseLog) {
+			disk.deviceSize, err = target.session.ReadCapacity(ctx)
+		}
+		if err != nil {
+			target.close(ctx)
+		}
+		return target, disk, err == nil
 	}
 	replica := &surveyedReplica{Replica: address, client: s.NewControlClient(0, address)}
 	status, err := replica.client.GetStatus(ctx)
 	replica.status = &status
 	spec := metadata.UnitSpec{Designator: status.Designator[:], Size: reuselog.GetAllocatableSize(status.SizeBytes)}
-	return &replicatedDevice{replicas: []*surveyedReplica{replica}}, Disk{address.Name, spec, replica.ReadBlocks}, err == nil && status.NewestTerm != 0
+	disk = Disk{address.Name, spec, replica.ReadBlocks, status.SizeBytes, replica.isHole}
+	return &replicatedDevice{replicas: []*surveyedReplica{replica}}, disk, err == nil && status.NewestTerm != 0
 }
 
 // Close ends the connections to the disks.

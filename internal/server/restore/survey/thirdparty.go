@@ -45,7 +45,20 @@ func applyUnitURLs(known []metadata.Unit, urlsByName map[string]string) ([]metad
 	return known, nil
 }
 
-func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (found Inspection, err error) {
+func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (Inspection, error) {
+	found, err := d.openProbe(ctx, unit)
+	if err == nil {
+		found.Histories, err = units.CheckIncarnation(ctx, d.session, unit)
+	}
+	if err != nil {
+		d.close(ctx)
+		return Inspection{}, err // The keys may be those of another user.
+	}
+	return found, nil
+}
+
+// openProbe makes the logical unit readable, and returns what its keys show.
+func (d *thirdPartyDevice) openProbe(ctx context.Context, unit *metadata.Unit) (found Inspection, err error) {
 	session, err := d.OpenFenceSession(ctx, d.backupTerm+metadata.RestoreTermGap/2, *unit) // No leader has this term.
 	if err != nil {
 		return found, fmt.Errorf("%w (--unit-url gives it another address or secret)", err)
@@ -73,15 +86,7 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 			found.HighestKey = max(found.HighestKey, key)
 		}
 	}
-	err = session.Register(ctx, units.ProbeKey)
-	if err == nil {
-		found.Histories, err = units.CheckIncarnation(ctx, session, unit)
-	}
-	if err != nil {
-		d.close(ctx)
-		return Inspection{}, err // The keys may be those of another user.
-	}
-	return found, nil
+	return found, session.Register(ctx, units.ProbeKey)
 }
 
 func (d *thirdPartyDevice) ReadBlocks(ctx context.Context, blocks base.DeviceRange) ([]byte, error) {
