@@ -1,0 +1,11 @@
+# A returning replica lets healing erase the only intact copy of a block (open)
+
+Found by a model tester.
+
+**Symptom.** Healing kept a slot, because the rebuild could not read a block of the primary. That slot and its successor then replaced each other in two
+more outages. Healing erased the kept slot, and the block gave `EIO` for good.
+
+**Cause.** `mayHaveLostBlock` compares the epoch of the last uncopied block with the slot's latest retirement, and relies on each rebuild to record that block again.
+The catch-up of a returning replica reads no unchanged block.
+
+**Test.** The script `returning_replica_erases_only_intact_block`, as an expected failure.
