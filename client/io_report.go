@@ -35,7 +35,7 @@ func (c *Client) CountIO(id uint64, counters IOCounters) {
 	}
 }
 
-// ReportIO stores the counters of CountIO on the servers, exactly once. After an error, as before cluster version 7, it keeps them for its next call.
+// ReportIO stores the counters of CountIO on the servers, exactly once. After an error, as before cluster version 8, it keeps them for its next call.
 func (c *Client) ReportIO(ctx context.Context) error {
 	pending := &c.pendingIO
 	pending.sendMutex.Lock()

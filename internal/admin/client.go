@@ -61,7 +61,7 @@ func (c *Client) CloseIdleConnections() { c.transport.CloseIdleConnections() }
 // Call executes the operation on the leader. A refusal is an *Error.
 func (e Endpoint[Request, Response]) Call(ctx context.Context, client *Client, request Request) (response Response, err error) {
 	operation := e.Operation
-	if create, ok := any(&request).(*CreateImageRequest); ok { // Unlike a key, a verifier works before cluster version 7.
+	if create, ok := any(&request).(*CreateImageRequest); ok { // Unlike a key, a verifier works before cluster version 8.
 		create.Verifier, operation.Repeat = cmp.Or(create.Verifier, rand.Uint64()), Idempotent
 	}
 	err = client.Call(ctx, operation, request, &response)

@@ -6,7 +6,7 @@ import "slices"
 const (
 	// RingEngine is the one to which ConvertUnit converts.
 	RingEngine = "ring"
-	// LogEngine was the default on disks up to release 0.3.0.
+	// LogEngine was the default on disks up to release 0.4.0.
 	LogEngine = "log"
 )
 

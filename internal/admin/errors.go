@@ -83,7 +83,7 @@ func NewNotFoundError(kind, name string) error {
 	return NewError(http.StatusNotFound, "%[1]s %[2]q does not exist; see 'fencefs %[1]s list'", kind, name)
 }
 
-// GetErrorCode returns the code of an error of a call. It is empty for a local error, and for a server of release 0.3.0.
+// GetErrorCode returns the code of an error of a call. It is empty for a local error, and for a server before release 0.5.0.
 func GetErrorCode(err error) ErrorCode {
 	switch refusal, isRefusal := errors.AsType[*Error](err); {
 	case errors.Is(err, ErrOutcomeUnknown):

@@ -1,6 +1,6 @@
 package admin
 
-// Every field below that filters or pages is omitted while it is zero, because a server of release 0.3.0 refuses it.
+// Every field below that filters or pages is omitted while it is zero, because a server before release 0.5.0 refuses it.
 
 // Page selects a part of a list that is ordered by the bytes of its names. The zero value selects all of it.
 type Page struct {

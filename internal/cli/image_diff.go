@@ -276,8 +276,15 @@ func (d diffImport) createSnapshot(ctx context.Context, writer base.AttachmentID
 	if d.stream.ToSnapshot == "" {
 		return nil
 	}
-	request := admin.CreateSnapshotsRequest{Names: []string{admin.JoinSnapshotName(d.name, d.stream.ToSnapshot)}, ContentID: d.stream.ToID, Writer: writer}
-	if err := d.createSnapshots(ctx, request); err != nil {
+	request := admin.CreateSnapshotsRequest{Names: []string{admin.JoinSnapshotName(d.name, d.stream.ToSnapshot)}}
+	status, err := admin.GetStatus.Call(ctx, d.client, admin.Empty{})
+	if status.ClusterVersion >= base.ClusterVersion8 {
+		request.ContentID, request.Writer = d.stream.ToID, writer
+	}
+	if err == nil {
+		err = d.createSnapshots(ctx, request)
+	}
+	if err != nil {
 		return fmt.Errorf("image %q got all data of the stream, but not its snapshot %q: %w", d.name, d.stream.ToSnapshot, err)
 	}
 	return nil

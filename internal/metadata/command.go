@@ -29,7 +29,7 @@ type Header struct {
 	// It becomes the duration of the takeover or failover event that the command logs.
 	Waited time.Duration
 	// AdminRequest is zero unless the command is the effect of an operator's request with an idempotency key.
-	AdminRequest AdminRequest `since:"7"`
+	AdminRequest AdminRequest `since:"8"`
 }
 
 // An entry is entryVersion, an opcode, a Header and a command.

@@ -68,9 +68,9 @@ type File struct {
 	// InheritedFrom is the offset up to which a clone has been flattened. Its holes below that read as zeros.
 	InheritedFrom base.FileOffset `since:"7"`
 	// SectorSize is the logical block size of the file as a vhost-user disk, or 0 if the operator has not chosen one.
-	SectorSize uint32 `since:"7"`
+	SectorSize uint32 `since:"8"`
 	// Limits is nil if there are none. It is replaced, never changed.
-	Limits *base.Limits `since:"7"`
+	Limits *base.Limits `since:"8"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -25,7 +25,7 @@ type Host struct {
 	// replaced history may have had that host too, whose iSCSI session and cached layouts must not revive.
 	SecretHistory base.HistoryID `since:"4"`
 	// AwaitedOwners had a client before a restore, and have not presented its flush receipts since.
-	AwaitedOwners []ownerDigest `since:"7"`
+	AwaitedOwners []ownerDigest `since:"8"`
 }
 
 // IsOperatorDefined reports whether the operator added h, with its addresses or

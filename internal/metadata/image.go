@@ -87,7 +87,7 @@ type CreateImage struct {
 	// Verifier, if set, makes a repeated command return the image that it created.
 	Verifier *Verifier
 	// SectorSize is that of File.
-	SectorSize uint32 `since:"7"`
+	SectorSize uint32 `since:"8"`
 }
 
 func (c CreateImage) apply(s *State) (File, error) {

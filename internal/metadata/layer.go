@@ -42,8 +42,8 @@ type Layering struct {
 	RollbackTarget LayerID
 	// SnapshotName is empty unless the file is a snapshot.
 	SnapshotName string
-	// ContentID is set for a snapshot.
-	ContentID base.ContentID
+	// ContentID is set for a snapshot, unless that is from before cluster version 8.
+	ContentID base.ContentID `since:"8"`
 }
 
 // IsLayered reports whether f is read through a layer.

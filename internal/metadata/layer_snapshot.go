@@ -100,9 +100,9 @@ type SnapshotSpec struct {
 	Image base.FileID
 	Name  string
 	// ContentID is that of the snapshot which a new one equals, or 0.
-	ContentID base.ContentID
+	ContentID base.ContentID `since:"8"`
 	// Writer, unless 0, must still be the writer of the image. Otherwise a rollback or a guest may have changed what it wrote.
-	Writer base.AttachmentID
+	Writer base.AttachmentID `since:"8"`
 }
 
 // HasSnapshots reports whether the command with verifier has created all of specs.
@@ -241,6 +241,9 @@ func (s *State) addSnapshot(image File, spec SnapshotSpec, frozen LayerID, verif
 
 // computeContentID is unique, since every cluster and every restore has its own history, in which no file id is reused.
 func (s *State) computeContentID(snapshot base.FileID) base.ContentID {
+	if s.GetClusterVersion() < base.ClusterVersion8 {
+		return 0
+	}
 	digest := sha256.Sum256(fmt.Append(nil, s.last.History.ID, "/", snapshot))
 	return base.ContentID(binary.BigEndian.Uint64(digest[:]) | 1)
 }

@@ -209,4 +209,7 @@ func (s *State) endWriteAccess(layout Layout, ranges RangeSet) {
 	if found && len(ranges) > 0 {
 		s.storeModified(&file)
 	}
+	if found && len(layout.Write) > 0 {
+		s.recordUnstampedLayout(file, layout)
+	}
 }

@@ -39,9 +39,9 @@ type RecordReceipts struct {
 	Counters []UnitFlushCounter
 	EndedKey base.Key
 	// Stamps are the receipts of third-party units.
-	Stamps []FlushStamp
+	Stamps []FlushStamp `since:"8"`
 	// RestoredWitness, unless it is 0, is a client of whose receipts from before a restore the log lacks no other.
-	RestoredWitness base.ClientID
+	RestoredWitness base.ClientID `since:"8"`
 }
 
 func (c RecordReceipts) apply(s *State) (None, error) {

@@ -111,7 +111,7 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
 		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
-		unit.IsMissingReplica = s.GetClusterVersion() >= base.ClusterVersion7
+		unit.IsMissingReplica = s.GetClusterVersion() >= base.ClusterVersion8
 		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return nil
 	})

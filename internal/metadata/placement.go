@@ -66,7 +66,7 @@ func (s *State) getPlacementScore(unit Unit, addedWeight uint64) uint64 {
 	score := s.discountByLoad(unit.ID, s.GetUnitSpace(unit.ID).Free()/weight)
 	if unit.Status == UnitInService {
 		score += MaxUnitSize
-		if s.GetClusterVersion() >= base.ClusterVersion7 && !unit.IsDegraded() && s.hasHeadroom(unit.ID) {
+		if s.GetClusterVersion() >= base.ClusterVersion8 && !unit.IsDegraded() && s.hasHeadroom(unit.ID) {
 			score += MaxUnitSize
 		}
 	}

@@ -83,7 +83,7 @@ func TestRandomCommandsHaveTheSameEffectOnAClone(t *testing.T) {
 	}
 }
 
-// recordedLog is a part of a log, and the snapshot that release 0.2.0 wrote after applying it.
+// recordedLog is a part of a log, and the snapshot that an earlier release wrote after applying it.
 type recordedLog struct {
 	Entries  [][]byte
 	Snapshot []byte
@@ -100,16 +100,36 @@ func (f *fixture) reencodeResults() {
 	}
 }
 
-// The entries come from commandGenerator at cluster version 1. Commit ae63efc applied them and wrote the snapshots.
-func TestVersion1CommandsHaveTheEffectThatRelease020Gave(t *testing.T) {
-	f := &fixture{NewVersion1State(), t}
-	compressed, err := os.ReadFile("testdata/log-v1.gz")
+func readRecording[T any](f *fixture, path string) (recording T) {
+	compressed, err := os.ReadFile(path)
 	requireEqual(f, "ReadFile error", err, nil)
 	input, err := gzip.NewReader(bytes.NewReader(compressed))
 	requireEqual(f, "gzip error", err, nil)
-	var parts []recordedLog
-	requireEqual(f, "Read error", codec.NewReader(input).Read(&parts), nil)
-	for index, part := range parts {
+	requireEqual(f, "Read error", codec.NewReader(input).Read(&recording), nil)
+	return recording
+}
+
+// Commit d11f8d10 drew the entries, with third-party units and changes of replicas, and wrote the snapshots.
+func TestVersion7CommandsHaveTheEffectThatRelease040Gave(t *testing.T) {
+	for logIndex, parts := range readRecording[[][]recordedLog](&fixture{nil, t}, "testdata/log-v7.gz") {
+		f := &fixture{NewState(), t}
+		f.last.ClusterVersion = base.ClusterVersion7
+		for index, part := range parts {
+			for _, entry := range part.Entries {
+				_, _ = f.Apply(entry) // The log has commands that fail too.
+			}
+			requireEqual(f, fmt.Sprint("log ", logIndex, " has equal states after part ", index), bytes.Equal(f.encodeSnapshot(), part.Snapshot), true)
+			raised := f.loadSnapshot(part.Snapshot)
+			mustApply(raised, RaiseClusterVersion{base.ClusterVersion8})
+			raised.requireConsistent()
+		}
+	}
+}
+
+// The entries come from commandGenerator at cluster version 1. Commit ae63efc applied them and wrote the snapshots.
+func TestVersion1CommandsHaveTheEffectThatRelease020Gave(t *testing.T) {
+	f := &fixture{NewVersion1State(), t}
+	for index, part := range readRecording[[]recordedLog](f, "testdata/log-v1.gz") {
 		for _, entry := range part.Entries {
 			_, _ = f.Apply(entry) // The log has commands that fail too.
 		}

@@ -175,7 +175,7 @@ func (s *State) resumeUnit(unit Unit, replicas []Replica, mirror base.ReplicaSet
 		unit.FlushCounter = 0
 	}
 	s.restoreSlotsOf(unit, isOld)
-	if s.recordsWriters() {
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
 		unit.Witnesses = unit.Witnesses.inheritWitnesses(witnesses)
 	}
 	unit.restoreTarget()

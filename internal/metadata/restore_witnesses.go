@@ -51,7 +51,7 @@ func (w RestoredWitnesses) inheritWitnesses(found RestoredWitnesses) RestoredWit
 // The owners of an earlier restore stay while a unit awaits them. The clients of toolHost are commands, which report a write as saved only by their exit.
 func (s *State) AwaitClientsOf(latest *State, toolHost string) {
 	defer s.undo.Commit()
-	if !s.recordsWriters() {
+	if s.GetClusterVersion() < base.ClusterVersion8 {
 		return
 	}
 	owners := latest.groupWitnessOwners()

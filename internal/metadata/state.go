@@ -54,12 +54,12 @@ type counters struct {
 	Free            FreeNumber  `since:"5"`
 	Archive         Archive     `since:"7"`
 	Layer           LayerID     `since:"7"`
-	Healing         Healing     `since:"7"`
-	Stalls          []Stall     `since:"7"`
+	Healing         Healing     `since:"8"`
+	Stalls          []Stall     `since:"8"`
 	// FirstReportTime is that of the first RecordIO.
-	FirstReportTime Timestamp `since:"7"`
-	Rebalance       Rebalance `since:"7"`
-	AdminRequest    uint64    `since:"7"`
+	FirstReportTime Timestamp `since:"8"`
+	Rebalance       Rebalance `since:"8"`
+	AdminRequest    uint64    `since:"8"`
 }
 
 // State is the whole metadata of a cluster.

@@ -16,11 +16,15 @@ type TargetState struct {
 	Generation uint32
 	// HasRestarted keeps the unit out of service until ResumeTarget.
 	HasRestarted bool
-	Slots        []StampSlot
+	// UnstampedLayouts have saved writes that neither a stamp nor a host covers, oldest first.
+	UnstampedLayouts []EndedLayout
+	// EndedLayoutCount numbers them.
+	EndedLayoutCount uint64
+	Slots            []StampSlot `since:"8"`
 	// TrustCount counts the disks that an operator has trusted. Each ends the earlier receipts.
-	TrustCount uint32
-	// UnstampedCount counts the RecordUnstampedWrite commands. A stamp of the leader covers the first StampedCount.
-	UnstampedCount, StampedCount uint64
+	TrustCount uint32 `since:"8"`
+	// LastUnstampedKey is the last key from before cluster version 8. Those write without stamps until they have a slot.
+	LastUnstampedKey base.Key `since:"8"`
 }
 
 // StampSlot is a block of the closed reuse log in which the holder of Key counts its flushes. The next holder continues the count.
@@ -80,16 +84,6 @@ func (t *TargetState) RaiseCounter(stamp FlushStamp) (isRaised bool) {
 	return isRaised
 }
 
-// HasUnstampedWrite reports whether no stamp and no host could show the loss of a saved write.
-func (t TargetState) HasUnstampedWrite() bool { return t.StampedCount < t.UnstampedCount }
-
-// recordStamp follows a stamp that began at unstampedCount, and in a session with generation.
-func (t *TargetState) recordStamp(generation uint32, unstampedCount uint64) {
-	if !t.HasRestarted && generation != 0 {
-		t.Generation, t.StampedCount = generation, max(t.StampedCount, unstampedCount)
-	}
-}
-
 // restoreTarget follows a restore. Its own registrations hide a restart, so it assumes one if the hosts can verify the disk.
 func (u *Unit) restoreTarget() {
 	if u.Target.HasRestarted, u.Target.Generation = true, 0; !u.ThirdParty || !u.Witnesses.AreAwaited {
@@ -115,7 +109,8 @@ type AssignStampSlot struct {
 
 func (c AssignStampSlot) apply(s *State) (Unit, error) {
 	return s.updateUnit(c.Unit, func(unit *Unit) error {
-		if _, isLive := s.FindKeyHolder(c.Key); !isLive {
+		holder, isLive := s.FindKeyHolder(c.Key)
+		if !isLive {
 			return ErrFenced
 		}
 		// Only a takeover preempts the keys whose fences were deferred.
@@ -126,6 +121,9 @@ func (c AssignStampSlot) apply(s *State) (Unit, error) {
 			slot := unit.Target.GetSlot(block)
 			_, isLive := s.FindKeyHolder(slot.Key)
 			if fence, _ := s.FindFence(slot.Key); !isLive && !slices.Contains(fence.PendingUnits, c.Unit) && !slices.Contains(c.ReservedBlocks, block) {
+				if s.mayWriteUnstamped(*unit, c.Key) {
+					unit.Target.addUnstampedLayout(EndedLayout{Host: holder.Host, Key: c.Key})
+				}
 				slot.Key = c.Key
 				unit.Target.setSlot(slot)
 				return nil
@@ -142,7 +140,7 @@ type RecordUnstampedWrite struct {
 
 func (c RecordUnstampedWrite) apply(s *State) (Unit, error) {
 	return s.updateUnit(c.Unit, func(unit *Unit) error {
-		unit.Target.UnstampedCount++
+		unit.Target.addUnstampedLayout(EndedLayout{Host: unstampedWriterName})
 		return nil
 	})
 }
@@ -165,14 +163,17 @@ type ResumeTarget struct {
 	Unit base.UnitID
 	// Generation is the present one, and is not 0.
 	Generation uint32
-	IsTrusted  bool
+	IsTrusted  bool `since:"8"`
 }
 
 func (c ResumeTarget) apply(s *State) (Unit, error) {
 	return s.updateUnit(c.Unit, func(unit *Unit) error {
 		target := &unit.Target
-		if target.Generation, target.HasRestarted = c.Generation, false; c.IsTrusted {
-			target.TrustCount, target.StampedCount, target.Slots = target.TrustCount+1, target.UnstampedCount, slices.Clone(target.Slots)
+		if target.Generation, target.HasRestarted = c.Generation, false; c.IsTrusted || s.GetClusterVersion() < base.ClusterVersion8 {
+			target.UnstampedLayouts = nil
+		}
+		if c.IsTrusted {
+			target.TrustCount, target.Slots = target.TrustCount+1, slices.Clone(target.Slots)
 			for index := range target.Slots {
 				target.Slots[index].Counter = 0
 			}

@@ -51,15 +51,15 @@ type RestoredLog struct {
 type RecordUnitStamp struct {
 	Unit  base.UnitID
 	Stamp UnitStamp
-	// Generation and UnstampedCount are those of the TargetState when the stamp began.
-	Generation     uint32 `since:"7"`
-	UnstampedCount uint64 `since:"7"`
+	// Generation and EndedLayoutCount are those of the TargetState when the stamp began.
+	Generation       uint32 `since:"7"`
+	EndedLayoutCount uint64 `since:"7"`
 }
 
 func (c RecordUnitStamp) apply(s *State) (Unit, error) {
 	return s.updateUnit(c.Unit, func(unit *Unit) error {
 		unit.Stamp = c.Stamp
-		unit.Target.recordStamp(c.Generation, c.UnstampedCount)
+		unit.Target.recordStamp(c.Generation, c.EndedLayoutCount)
 		return nil
 	})
 }

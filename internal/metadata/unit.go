@@ -87,8 +87,8 @@ type Unit struct {
 	// FlattensClones permits the running drain to flatten the clones that depend on the unit.
 	FlattensClones bool `since:"7"`
 	// IsMissingReplica is set from the removal of a replica until its successor, or until AcknowledgeDisk accepts one copy.
-	IsMissingReplica bool              `since:"7"`
-	Witnesses        RestoredWitnesses `since:"7"`
+	IsMissingReplica bool              `since:"8"`
+	Witnesses        RestoredWitnesses `since:"8"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

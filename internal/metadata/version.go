@@ -54,6 +54,9 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 	if previous < base.ClusterVersion7 && c.Version >= base.ClusterVersion7 {
 		s.migrateToVersion7()
 	}
+	if previous < base.ClusterVersion8 && c.Version >= base.ClusterVersion8 {
+		s.recordLastUnstampedKeys()
+	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil
 }

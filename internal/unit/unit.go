@@ -69,7 +69,7 @@ type unit struct {
 	uncommitted    uncommittedWork
 	nexuses        map[reservation.Nexus]*nexus
 	isServing      bool
-	admitsOnDemand bool         // From cluster version 7, when the secondary keeps dormant keys too.
+	admitsOnDemand bool         // From cluster version 8, when the secondary keeps dormant keys too.
 	layers         layer.Volume // From beginServiceLocked to closeLayers.
 	assignment     control.MirrorAssignment
 	identityError  string // Why the latest Reconcile found another unit's data.

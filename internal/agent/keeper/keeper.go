@@ -21,7 +21,7 @@ import (
 )
 
 // The messages have the framing of vhost-user, and a connectionID as their payload.
-// Since release 0.4.0 an expiry follows it, in Unix seconds. One that is not positive means none.
+// Since release 0.5.0 an expiry follows it, in Unix seconds. One that is not positive means none.
 const (
 	// requestHold carries the files of a connection. The keeper starts each conversation with one for each that it has.
 	requestHold protocol.Request = iota + 1

@@ -39,6 +39,8 @@ enum status {
     ERR_NO_SPACE = 14,
     /* The cluster's version lacks the procedure. At version 1, use ATTACH_IMAGE and TAKE_IMAGE. */
     ERR_UNSUPPORTED = 20,
+    /* Only release 0.4.0 sends it. The heartbeat has succeeded, and a third-party unit waits for procedure 59. */
+    ERR_WRITES_AWAITED = 15,
     /* Another attachment of the image is live. */
     ERR_IN_USE = 21,
     /* The guest's previous attachment may have left writes or requests behind. */
@@ -351,6 +353,12 @@ struct limit_setting {
     unsigned hyper value;
 };
 
+/* The part of disk_result that release 0.4.0 has. */
+struct serial_rule_result {
+    status status;
+    bool has_hashed_serial;
+};
+
 /* The fields of client.DiskProperties. */
 struct disk_result {
     status status;
@@ -598,7 +606,8 @@ program COMPANION_PROGRAM {
         status_result CHECK_NAMING(naming_arguments) = 31;
         role_result OPEN_CONSISTENT(open_arguments) = 35;
         sources_result QUERY_SOURCES(sources_arguments) = 36;
-        disk_result GET_DISK(disk_arguments) = 37;
+        serial_rule_result GET_SERIAL_RULE(disk_arguments) = 37;
+        disk_result GET_DISK(disk_arguments) = 57;
         status_result REPORT_IO(report_arguments) = 38;
         challenge_result ANSWER_CHALLENGE(challenge_arguments) = 50;
         history_result EXCHANGE_HISTORY(history_arguments) = 40;
@@ -611,7 +620,8 @@ program COMPANION_PROGRAM {
         remainder_result GET_REMAINDER(remainder_arguments) = 66;
         version_result GET_CLUSTER_VERSION(void) = 67;
         status_result DECLARE_VERSION(version_arguments) = 68;
-        stamp_slot_result GET_STAMP_SLOT(stamp_slot_arguments) = 59;
+        /* Release 0.4.0 has a procedure 59. */
+        stamp_slot_result GET_STAMP_SLOT(stamp_slot_arguments) = 58;
         status_result RECORD_RECEIPTS(receipts_arguments) = 69;
         evidence_result GET_EVIDENCE(evidence_arguments) = 70;
         status_result RECORD_GUEST_DISKS(guest_disks_arguments) = 71;

@@ -85,6 +85,8 @@ const ERR_STALE_CLIENT Status = 3
 
 const ERR_UNSUPPORTED Status = 20
 
+const ERR_WRITES_AWAITED Status = 15
+
 const OK Status = 0
 
 var Status_name = map[Status]string{
@@ -105,6 +107,7 @@ var Status_name = map[Status]string{
 	8:  "ERR_RANGE_LOST",
 	3:  "ERR_STALE_CLIENT",
 	20: "ERR_UNSUPPORTED",
+	15: "ERR_WRITES_AWAITED",
 	0:  "OK",
 }
 
@@ -3560,6 +3563,63 @@ func (m *LimitSetting) GetEncodedSizeBytes() (nTotal int) {
 	return
 }
 
+// Type definition "serial_rule_result".
+
+type SerialRuleResult struct {
+	Status          Status
+	HasHashedSerial bool
+}
+
+func (m *SerialRuleResult) ReadFrom(r io.Reader) (nTotal int64, err error) {
+	var nField int64
+	{
+		mSave := &m.Status
+		var m Status
+		*(*int32)(&m), nField, err = runtime.ReadInt(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+	{
+		mSave := &m.HasHashedSerial
+		var m bool
+		m, nField, err = runtime.ReadBool(r)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+		*mSave = m
+	}
+done:
+	return
+}
+
+func (m *SerialRuleResult) WriteTo(w io.Writer) (nTotal int64, err error) {
+	var nField int64
+	{
+		m := m.Status
+		nField, err = runtime.WriteInt(w, int32(m))
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+	{
+		m := m.HasHashedSerial
+		nField, err = runtime.WriteBool(w, m)
+		nTotal += nField
+		if err != nil {
+			goto done
+		}
+	}
+done:
+	return
+}
+
+const SerialRuleResultEncodedSizeBytes = 8
+
 // Type definition "disk_result".
 
 type DiskResult struct {
@@ -6519,6 +6579,7 @@ type CompanionProgram interface {
 	CompanionV1CheckNaming(context.Context, *NamingArguments) (*StatusResult, error)
 	CompanionV1OpenConsistent(context.Context, *OpenArguments) (*RoleResult, error)
 	CompanionV1QuerySources(context.Context, *SourcesArguments) (*SourcesResult, error)
+	CompanionV1GetSerialRule(context.Context, *DiskArguments) (*SerialRuleResult, error)
 	CompanionV1GetDisk(context.Context, *DiskArguments) (*DiskResult, error)
 	CompanionV1ReportIo(context.Context, *ReportArguments) (*StatusResult, error)
 	CompanionV1AnswerChallenge(context.Context, *ChallengeArguments) (*ChallengeResult, error)
@@ -7180,6 +7241,32 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 				}
 				r.Close()
 				r = nil
+				m, errProc := p.CompanionV1GetSerialRule(ctx, &a0)
+				if errProc != nil {
+					return nil, errProc
+				}
+				w := newReturnValue(8)
+				{
+					var nField, nTotal int64
+					nField, err = m.WriteTo(w)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+			case 57:
+				var a0 DiskArguments
+				{
+					m := &a0
+					var nField, nTotal int64
+					nField, err = m.ReadFrom(r)
+					nTotal += nField
+					if err != nil {
+						goto done
+					}
+				}
+				r.Close()
+				r = nil
 				m, errProc := p.CompanionV1GetDisk(ctx, &a0)
 				if errProc != nil {
 					return nil, errProc
@@ -7505,7 +7592,7 @@ func NewCompanionProgramService(p CompanionProgram) func(context.Context, uint32
 						goto done
 					}
 				}
-			case 59:
+			case 58:
 				var a0 StampSlotArguments
 				{
 					m := &a0

@@ -12,7 +12,8 @@ import (
 const (
 	procedureOpenConsistent = iota + 35
 	procedureQuerySources
-	procedureGetDisk
+	procedureGetSerialRule
+	procedureGetDisk = 57
 )
 
 // OpenConsistent is OpenAttachment for a tool whose reads must show one state of the image. Before cluster version 7 it is only OpenAttachment.
@@ -24,16 +25,22 @@ func (c Client) OpenConsistent(ctx context.Context, client base.ClientID, file b
 	return result, err
 }
 
-// GetDisk returns the zero result for a server of release 0.3.0.
+// GetDisk returns zero for each property that the server's release lacks.
 func (c Client) GetDisk(ctx context.Context, client base.ClientID, file base.FileID) (result DiskResult, err error) {
-	err = c.call(ctx, procedureGetDisk, &DiskArguments{uint64(client), uint64(file)}, &result, &result.Status)
+	arguments := &DiskArguments{uint64(client), uint64(file)}
+	err = c.call(ctx, procedureGetDisk, arguments, &result, &result.Status)
+	if isUnsupported(err) {
+		var rule SerialRuleResult
+		err = c.call(ctx, procedureGetSerialRule, arguments, &rule, &rule.Status)
+		result = DiskResult{Status: rule.Status, HasHashedSerial: rule.HasHashedSerial}
+	}
 	if isUnsupported(err) {
 		return DiskResult{}, nil
 	}
 	return result, err
 }
 
-// isUnsupported reports whether the server is of release 0.3.0, or the cluster's version is below 7.
+// isUnsupported reports whether the server's release or the cluster's version lacks a procedure.
 func isUnsupported(err error) bool {
 	return errors.Is(err, ERR_UNSUPPORTED) || errors.Is(err, oncrpc.ErrProcedureUnavailable)
 }

@@ -8,7 +8,7 @@ import (
 
 const procedureListFileUnits = 12
 
-// ListFileUnits returns the units that a layout of file would name now. It is only a hint. Release 0.3.0 lacks it.
+// ListFileUnits returns the units that a layout of file would name now. It is only a hint. Releases up to 0.4.0 lack it.
 func (c Client) ListFileUnits(ctx context.Context, client base.ClientID, file base.FileID) (units []base.UnitID, err error) {
 	var result UnitIdsResult
 	err = c.call(ctx, procedureListFileUnits, &DiskArguments{uint64(client), uint64(file)}, &result, &result.Status)

@@ -8,7 +8,7 @@ import (
 
 const procedureReportIO = 38
 
-// ReportIO fails before cluster version 7.
+// ReportIO fails before cluster version 8.
 func (c Client) ReportIO(ctx context.Context, client base.ClientID, report base.IOReport) error {
 	arguments := ReportArguments{Client: uint64(client), Reporter: report.Reporter, Sequence: report.Sequence}
 	for _, file := range report.Files {

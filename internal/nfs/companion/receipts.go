@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	procedureGetStampSlot   = 59
+	procedureGetStampSlot   = 58
 	procedureRecordReceipts = 69
 )
 

@@ -53,7 +53,7 @@ func (c Config) acceptKey(writer http.ResponseWriter, request *http.Request, rep
 	if key == "" || repeat != admin.Keyed {
 		return "", nil
 	}
-	if c.Store.GetClusterVersion() >= base.ClusterVersion7 { // It never falls, so the leader's is as high.
+	if c.Store.GetClusterVersion() >= base.ClusterVersion8 { // It never falls, so the leader's is as high.
 		writer.Header().Set(admin.KeyRecordedHeader, "true")
 	}
 	return key, nil
@@ -66,7 +66,7 @@ func addKeyedChange[Request any](
 ) {
 	addChange(r, endpoint, func(l leader, ctx context.Context, request Request) error {
 		key, _ := ctx.Value(idempotencyKey{}).(string)
-		if key == "" || l.state.GetClusterVersion() < base.ClusterVersion7 {
+		if key == "" || l.state.GetClusterVersion() < base.ClusterVersion8 {
 			return execute(l, ctx, request)
 		}
 		arguments, err := json.Marshal(request)

@@ -38,6 +38,11 @@ func (s *service) CompanionV1QuerySources(ctx context.Context, arguments *compan
 	return result, nil
 }
 
+func (s *service) CompanionV1GetSerialRule(ctx context.Context, arguments *companion.DiskArguments) (*companion.SerialRuleResult, error) {
+	disk, err := s.CompanionV1GetDisk(ctx, arguments)
+	return &companion.SerialRuleResult{Status: disk.Status, HasHashedSerial: disk.HasHashedSerial}, err
+}
+
 func (s *service) CompanionV1GetDisk(_ context.Context, arguments *companion.DiskArguments) (*companion.DiskResult, error) {
 	result, id := &companion.DiskResult{}, base.FileID(arguments.File)
 	result.Status = s.serve(arguments.Client, func(c caller) (err error) {
@@ -54,7 +59,7 @@ func (s *service) CompanionV1GetDisk(_ context.Context, arguments *companion.Dis
 
 func (s *service) CompanionV1ReportIo(_ context.Context, arguments *companion.ReportArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
-		if c.GetClusterVersion() < base.ClusterVersion7 {
+		if c.GetClusterVersion() < base.ClusterVersion8 {
 			return companion.ERR_UNSUPPORTED
 		}
 		_, err := metastore.Propose(c.Leader, metadata.RecordIO{Host: s.host, Report: arguments.Decode()})

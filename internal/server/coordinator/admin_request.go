@@ -11,7 +11,7 @@ import (
 
 type adminRequestKey struct{}
 
-// WithAdminRequest returns the context of an operation that records request when it takes effect. It needs cluster version 7.
+// WithAdminRequest returns the context of an operation that records request when it takes effect. It needs cluster version 8.
 func WithAdminRequest(ctx context.Context, request metadata.AdminRequest) context.Context {
 	return context.WithValue(ctx, adminRequestKey{}, request)
 }

@@ -206,7 +206,7 @@ func (j *layerCleanup) copyNextExtents(ctx context.Context, copies []metadata.Ho
 		switch source := copiesByUnit[unit]; {
 		case source.Handle == base.PlainHandle:
 			return nil
-		case source.IsHead:
+		case source.IsHead || j.GetClusterVersion() < base.ClusterVersion8: // Release 0.4.0 lacks COPY CHANGES.
 			return session.CopyHome(ctx, source.Handle, listUnitRanges(extents, unit))
 		default:
 			return session.CopyChanges(ctx, source.Handle, listUnitRanges(extents, unit))

@@ -78,7 +78,7 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 		ExcludesPeer:   l.excludesPeer(unit, r.address),
 		PermitsRecords: state.GetClusterVersion() >= base.ClusterVersion7,
 	}
-	request.AdmitsOnDemand = min(state.GetClusterVersion(), previous.SupportedVersion) >= base.ClusterVersion7
+	request.AdmitsOnDemand = min(state.GetClusterVersion(), previous.SupportedVersion) >= base.ClusterVersion8
 	if err := l.addAdmissions(ctx, client, state, &request); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (m *Manager) ListDiskWarnings() (warnings []string) {
 			case status == nil:
 			case status.DiskWarning != "":
 				warnings = append(warnings, fmt.Sprintf("replica %s: %s", address.Name, status.DiskWarning))
-			case status.AvailableBytes > 0: // Release 0.3.0 does not report it.
+			case status.AvailableBytes > 0: // Releases up to 0.4.0 do not report it.
 				disk := m.getDiskName(address)
 				demandsByDisk[disk] = demandsByDisk[disk].addReplica(address.Name, status)
 			}

@@ -100,7 +100,7 @@ func (m *Manager) proposeConfirmations(entries []*queuedConfirmation) error {
 	for _, entry := range entries {
 		batch.Confirmations = append(batch.Confirmations, entry.command)
 	}
-	if m.leader.GetClusterVersion() >= base.ClusterVersion7 {
+	if m.leader.GetClusterVersion() >= base.ClusterVersion8 {
 		_, err := metastore.Propose(m.leader, batch)
 		return err
 	}

@@ -50,7 +50,7 @@ func (l *link) stampWrites(ctx context.Context, session *initiator.Session) erro
 	}
 	if scsi.IsRejection(err) {
 		l.logFailure(ctx, "cannot advance the stamp", err)
-		if l.leader.GetClusterVersion() < base.ClusterVersion7 {
+		if l.leader.GetClusterVersion() < base.ClusterVersion8 {
 			return nil
 		}
 		if _, err = metastore.Propose(l.leader, metadata.RecordUnstampedWrite{Unit: l.id}); err == nil { // A restart before that entry has ended session.

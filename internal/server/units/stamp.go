@@ -59,7 +59,7 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 			return err
 		}
 	}
-	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, UnstampedCount: unit.Target.UnstampedCount}
+	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, EndedLayoutCount: unit.Target.EndedLayoutCount}
 	block := reuselog.EncodeStamp(unit, stamp)
 	reuselog.AddMark(block, unit, l.leader.GetHistory().ID, mark)
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {

@@ -19,8 +19,8 @@ import (
 // blockMask selects the slot's block in a signature. The other bits bind it to the unit, the history and the unit's TrustCount.
 const blockMask = 1<<20 - 1
 
-// ErrNoStampSlots means that the reuse logs are still open, as they are during an upgrade.
-var ErrNoStampSlots = errors.New("hosts stamp their flushes only once the archive has started")
+// ErrNoStampSlots means that an upgrade has not ended.
+var ErrNoStampSlots = errors.New("hosts stamp their flushes only from cluster version 8, once the archive has started")
 
 func (c Config) signSlot(unit metadata.Unit, signingID base.HistoryID, block uint32) uint64 {
 	message := base.FlushCounter(unit.Target.TrustCount)<<32 | base.FlushCounter(block+1)
@@ -63,7 +63,7 @@ func (m *Manager) AssignStampSlot(client metadata.Client, id base.UnitID, receip
 	switch {
 	case err != nil:
 		return 0, logged, err
-	case !unit.ThirdParty || m.leader.GetArchive().Phase != metadata.ArchiveActive:
+	case !unit.ThirdParty || m.leader.GetClusterVersion() < base.ClusterVersion8 || m.leader.GetArchive().Phase != metadata.ArchiveActive:
 		return 0, logged, ErrNoStampSlots
 	case !found || unit.Target.HasRestarted:
 		return 0, logged, metadata.ErrUnitUnavailable

@@ -19,9 +19,6 @@ import (
 // the leader reads those and the logged ones back (safety rule 13). Until the disk has them all, the unit takes no stamp
 // and admits no host, so an old disk does not make the right one look old.
 
-// unstampedWriterName stands for the writer of a metadata.RecordUnstampedWrite.
-const unstampedWriterName = "(a server)"
-
 var errTargetRestarted = errors.New("the target has restarted, and its writers have not shown that its disk is current")
 
 // targetWait is that wait during one session, and so for one disk.
@@ -69,6 +66,7 @@ func (l *link) waitForTargetWriters(ctx context.Context, session *initiator.Sess
 	command := metadata.ResumeTarget{Unit: l.id}
 	if unit.Target.HasRestarted {
 		command.IsTrusted, err = l.runTargetWait(ctx, session)
+		command.IsTrusted = command.IsTrusted && l.leader.GetClusterVersion() >= base.ClusterVersion8 // Before it, every resumption has that effect.
 	}
 	if err = errors.Join(err, session.Register(ctx, 0)); err != nil {
 		return err
@@ -101,9 +99,7 @@ func (l *link) checkTargetWriters(ctx context.Context, w *targetWait) error {
 	unit, _, _ := l.getUnit(l.id)
 	awaited, refuting := l.listSilentWitnesses(unit, w.startTime), []string(nil)
 	unit, _, err := l.getUnit(l.id)
-	if unit.Target.HasUnstampedWrite() {
-		awaited = append(awaited, unstampedWriterName)
-	}
+	l.leader.View(func(state *metadata.State) { awaited = append(awaited, state.ListUnstampedWriters(l.id)...) })
 	w.mutex.Lock()
 	for _, stamp := range w.presented {
 		unit.Target.RaiseCounter(stamp)

@@ -51,7 +51,7 @@ type State struct {
 	Term base.Term `json:"term"`
 	// Live holds the host keys that may be registered.
 	Live map[base.Key]Grant `json:"live"`
-	// Dormant holds the sorted keys up to Watermark that may still be admitted. It is empty before cluster version 7.
+	// Dormant holds the sorted keys up to Watermark that may still be admitted. It is empty before cluster version 8.
 	Dormant []base.Key `json:"dormant,omitempty"`
 	// Every other key up to Watermark is retired.
 	Watermark base.Key `json:"watermark"`

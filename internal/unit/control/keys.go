@@ -7,7 +7,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// KeysPath is the URL path of Client.ListAdmittedKeys. Releases up to 0.3.0 lack it.
+// KeysPath is the URL path of Client.ListAdmittedKeys. Releases up to 0.4.0 lack it.
 const KeysPath = "/v1/keys"
 
 // ListAdmittedKeys returns the sorted host keys that may register. The registered ones survive a restart and a promotion.

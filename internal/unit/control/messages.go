@@ -54,11 +54,11 @@ type Status struct {
 	Designator     Designator `json:"designator"`
 	SizeBytes      uint64     `json:"size_bytes"`
 	AllocatedBytes uint64     `json:"allocated_bytes"`
-	// AvailableBytes is the free space of the store's file system. Releases up to 0.3.0 do not report it, nor Engine.
+	// AvailableBytes is the free space of the store's file system. Releases up to 0.4.0 do not report it.
 	AvailableBytes uint64 `json:"available_bytes,omitempty"`
 	// ReleasableBytes is the part of AllocatedBytes that the ring's log gives back as the file system fills.
 	ReleasableBytes uint64 `json:"releasable_bytes,omitempty"`
-	// Engine is that of the store.
+	// Engine is that of the store. Releases up to 0.3.0 do not report it.
 	Engine     string           `json:"engine,omitempty"`
 	Conversion ConversionStatus `json:"conversion,omitzero"`
 	// LacksMarker reports that disk_directory has no marker file, so the disk is new or not mounted. The process then stores nothing.
