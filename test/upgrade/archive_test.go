@@ -43,14 +43,18 @@ func TestUpgradeStartsTheArchiveAndRollsAnEarlierBackupForward(t *testing.T) {
 }
 
 func (c *cluster) waitForActiveArchive() {
+	c.waitForState("the archive is active", (*metadata.State).IsArchiveActive)
+}
+
+func (c *cluster) waitForState(description string, condition func(*metadata.State) bool) {
 	backupPath := filepath.Join(c.t.TempDir(), "backup")
-	testcluster.WaitUntil(c.t, "the archive is active", func() bool {
+	testcluster.WaitUntil(c.t, description, func() bool {
 		c.RunCLI("backup", "--overwrite", backupPath)
 		snapshot, err := os.ReadFile(backupPath)
 		require.NoError(c.t, err)
 		state, err := metadata.ReadSnapshot(bytes.NewReader(snapshot))
 		require.NoError(c.t, err)
-		return state.IsArchiveActive()
+		return condition(state)
 	})
 }
 

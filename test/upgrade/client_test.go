@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,13 @@ func (c *cluster) waitForOutput(name, text string) { c.restarted[name].WaitForOu
 
 func TestAgentOfThePreviousReleaseHoldsTheVersionAndIsRefusedAfterTheRise(t *testing.T) {
 	t.Parallel()
-	binary := buildRelease(t, "0.3.0")
+	for release, version := range map[string]base.ClusterVersion{"0.3.0": base.ClusterVersion6, "0.4.0": base.ClusterVersion7} {
+		t.Run(release, func(t *testing.T) { testAgentHoldsVersion(t, buildRelease(t, release), version) })
+	}
+}
+
+func testAgentHoldsVersion(t *testing.T, binary string, version base.ClusterVersion) {
+	t.Parallel()
 	c := startCluster(t, binary, t.TempDir())
 	guest := c.startGuest("host1", "vm", 1)
 	c.shortenIdleFenceTimeout()
@@ -36,7 +43,7 @@ func TestAgentOfThePreviousReleaseHoldsTheVersionAndIsRefusedAfterTheRise(t *tes
 		c.upgradeNode(name)
 	}
 	for _, name := range serverNames { // One of them is the leader, and its successor must find the agent too.
-		c.waitForWarning("stays at version 6 until the agents and clients of these hosts run this release: host1")
+		c.waitForWarning(fmt.Sprintf("stays at version %d until the agents and clients of these hosts run this release: host1", version))
 		guest.WaitForProgress()
 		c.upgradeNode(name)
 	}
@@ -90,11 +97,17 @@ func TestUnsupportedReleasesAreRefused(t *testing.T) {
 
 // dialExport returns the function that runs one call on an export of host, and reconnects like QEMU.
 func (c *cluster) dialExport(host, name string) (execute func(nbd.Call)) {
+	_, execute = c.dialClient(host, name)
+	return execute
+}
+
+// dialClient is dialExport that also returns the connection.
+func (c *cluster) dialClient(host, name string) (*nbd.Client, func(nbd.Call)) {
 	client, err := nbd.Dial(c.t.Context(), nbd.ClientConfig{
 		Network: "unix", Address: c.findNode(host).NBDSocket, ExportName: name, ReconnectTimeout: testcluster.Timeout,
 	})
 	require.NoError(c.t, err)
-	return func(call nbd.Call) {
+	return client, func(call nbd.Call) {
 		result := make(chan error, 1)
 		call.Length, call.OnComplete = int64(len(call.Data)), func(err error) { result <- err }
 		client.Submit(call)

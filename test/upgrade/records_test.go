@@ -76,3 +76,23 @@ func TestRingPairEntersRecordReplicationAtTheRiseWithoutAFullCopy(t *testing.T) 
 	}
 	c.RunCLI("check")
 }
+
+func TestRingPairSendsRecordsBetweenThisReleaseAnd040(t *testing.T) {
+	t.Parallel()
+	binary := buildRelease(t, "0.4.0")
+	c := startCluster(t, binary, t.TempDir(), "--units=1", "--unit-engine=ring")
+	guest := c.startGuest("host0", "vm", 1)
+	for _, step := range []struct {
+		restarted, primary string
+		cli                testcluster.CLI
+	}{{"unit0b", "unit0a", c.CLI}, {"unit0a", "unit0b", testcluster.NewCLI(t, binary)}, {"unit0b", "unit0a", c.CLI}} {
+		c.stopNode(step.restarted)
+		guest.WaitForProgress()
+		c.startNode(step.cli, step.restarted)
+		c.waitForNode(step.restarted)
+		require.Equal(t, c.readMetric(step.primary, "fencefs_unit_mirror_sends_records"), 1)
+		guest.WaitForProgress()
+	}
+	guest.VerifyAll(c.findNode("host1").NBDSocket)
+	c.RunCLI("check")
+}

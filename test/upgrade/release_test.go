@@ -23,8 +23,11 @@ import (
 
 var commitsByRelease = map[string]string{
 	"0.1.0": "7c75350", "0.2.0": "ae63efc", "0.3.0~pre1": "855ef70", "0.3.0~pre2": "e3aceec", "0.3.0~pre3": "52786e6", "0.3.0~pre4": "e12b15d",
-	"0.3.0": "23bc6d2",
+	"0.3.0": "23bc6d2", "0.4.0": "d11f8d10",
 }
+
+// snapshotSwitch enables the snapshots of release 0.4.0.
+const snapshotSwitch = "FENCEFS_SNAPSHOTS=1"
 
 func buildRelease(t *testing.T, release string) (binary string) {
 	git, directory := testcluster.RequireTool(t, "git"), t.TempDir()
@@ -65,7 +68,7 @@ func startCluster(t *testing.T, binary, directory string, flags ...string) *clus
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
 	c := &cluster{t: t, restarted: map[string]*testcluster.Process{}}
-	c.up = testcluster.NewCLI(t, binary).StartCLI(append([]string{"up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB"}, flags...)...)
+	c.up = testcluster.NewCLI(t, binary, snapshotSwitch).StartCLI(append([]string{"up", "--dir", directory, "--units=2", "--unit-replicas=2", "--unit-size=4GiB"}, flags...)...)
 	c.up.WaitForOutput("qemu-img")
 	testcluster.WaitUntil(t, "cluster.json exists", func() bool {
 		manifest, _ := os.ReadFile(manifestPath)

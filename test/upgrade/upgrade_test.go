@@ -11,14 +11,16 @@ import (
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
+var upgradeOrders = map[string]string{
+	"servers first": "server0 server1 server2 unit0a unit0b unit1a unit1b host0 host1",
+	"agents first":  "host0 host1 unit1b unit0a unit1a unit0b server2 server1 server0",
+	"by machine":    "server1 unit0a host0 unit1b server0 unit0b server2 unit1a host1",
+}
+
 func TestRollingUpgradeCostsGuestsNoError(t *testing.T) {
 	t.Parallel()
 	binary := buildRelease(t, "0.3.0")
-	for name, order := range map[string]string{
-		"servers first": "server0 server1 server2 unit0a unit0b unit1a unit1b host0 host1",
-		"agents first":  "host0 host1 unit1b unit0a unit1a unit0b server2 server1 server0",
-		"by machine":    "server1 unit0a host0 unit1b server0 unit0b server2 unit1a host1",
-	} {
+	for name, order := range upgradeOrders {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, binary, t.TempDir())

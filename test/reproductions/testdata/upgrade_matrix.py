@@ -34,7 +34,7 @@ from earlier_release import build_release
 from go_client import run_main
 
 OFFLINE_RELEASES = ["7c75350", "ae63efc", "855ef70"]  # They cannot run beside this release.
-RELEASES = [*OFFLINE_RELEASES, "23bc6d2"]
+RELEASES = [*OFFLINE_RELEASES, "23bc6d2", "d11f8d10"]
 ROLE_ORDERS = {"servers-first": ["server", "unit", "host"], "units-first": ["unit", "host", "server"], "agents-first": ["host", "server", "unit"]}
 MODES = ["crash", "reboot", *ROLE_ORDERS, "shuffled", "shuffled-reboots"]
 SECTOR_SIZE, IMAGE_SIZE, UNDISCARDED_SIZE = 512, 48 * MIB, 16 * MIB
