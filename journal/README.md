@@ -1,8 +1,8 @@
 # Journal
 
 `decisions/` has one file for each design decision: the problem, the options with their figures, and what failed.
-`bugs/` has one file for each bug, by component. [remaining-work.md](remaining-work.md) lists what the unfinished features of 0.4.0 still need. [time-breakdown.md](time-breakdown.md) shows where the main job's time goes at full size. [release-check.md](release-check.md) has the promises of 0.4.0, and how each was checked.
-[release-figures.md](release-figures.md) has the runs behind the figures of 0.4.0, and [earlier-figures.md](earlier-figures.md) the figures of earlier releases.
+`bugs/` has one file for each bug, by component. [remaining-work.md](remaining-work.md) lists what the unfinished features of 0.5.0 still need. [time-breakdown.md](time-breakdown.md) shows where the main job's time goes at full size. [release-check.md](release-check.md) has the promises of 0.5.0, and how each was checked.
+[release-figures.md](release-figures.md) has the runs behind the figures of 0.5.0, and [earlier-figures.md](earlier-figures.md) the figures of earlier releases.
 
 | Decision | Subject |
 |---|---|
@@ -95,6 +95,7 @@
 | [vhost-user-handoff](decisions/vhost-user-handoff.md) | Migrating a guest whose agent may be dead |
 | [vhost-user-reconnection](decisions/vhost-user-reconnection.md) | QEMU loses its reconnection while a guest is paused |
 | [current-hypervisors](decisions/current-hypervisors.md) | NBD connections across a restart, resize over NBD, memory slots and file-backed memory |
+| [release-040-compatibility](decisions/release-040-compatibility.md) | What moved to cluster version 8, and how 0.4.0's formats stay readable |
 | [virtual-time-cluster](decisions/virtual-time-cluster.md) | The shipped daemons on a virtual clock |
 | [withdrawn-store-and-replication](decisions/withdrawn-store-and-replication.md) | The circular log and record replication are withdrawn |
 | [write-through-files](decisions/write-through-files.md) | Ordinary files write through |

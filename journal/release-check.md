@@ -1,4 +1,4 @@
-# The release check of 0.4.0
+# The release check of 0.5.0
 
 A model tester that wrote none of the product listed the promises, recorded what clients sent and got back while nodes failed, and checked each record.
 **No run lost a saved write or returned wrong data.** The faults that it found are in the deployment, and in the checkers.

@@ -1,4 +1,4 @@
-# The runs behind the figures of 0.4.0
+# The runs behind the figures of 0.5.0
 
 [performance.md](../docs/performance.md) has the commands. Each section ran on a fresh, otherwise idle VM with 32 AMD EPYC vCPUs and 128 GiB, in three rounds, with 0.3.0 (23bc6d2) first in each.
 Every finished run exited with 0, without a violation or an unexpected error. Steal is in cores, over the whole run. CPU is in µs per request: generators + agents + replicas + servers.
@@ -95,7 +95,7 @@ Catch-ups are the units' log lines "mirror synchronized". The first three cases 
 | Slow disk | 0.4 | 1.8/1,208/5,472 | Others: 1.8/15.5/211. The rate was back 7 s after the fault began |
 | Rebuild | 0 | 5.3/1,426/1,634 | Thousand saved in each second: 88 87 53 77 119 93 96 88. 1,076 MB in 12 s. fio did not run on this VM |
 
-In each failover of 0.4.0 the longest sync is one of the others', so it is not the killed primary's; it probably waits for an allocation during the election.
+In each failover of 0.5.0 the longest sync is one of the others', so it is not the killed primary's; it probably waits for an allocation during the election.
 Runs with events cost more: 41 µs in the agents and 42 in the replicas for a failover, against about 31 each in a search at 251,000. So the others' p99 has no exact counterpart without a fault.
 The "usual p99" of 6-7 ms is that of the ring's searches at 220,000 without steal.
 

@@ -1,4 +1,4 @@
-# What the unfinished features of 0.4.0 still need
+# What the unfinished features of 0.5.0 still need
 
 Open bugs are in the [known issues](../README.md#known-issues). This file has what is not a bug yet: the state of each feature that is off by default, and what other changes must respect.
 

@@ -244,7 +244,7 @@ These ran on release 0.3.0, on one 32-core VM, and none lost a saved write or re
 |---|---|--:|---|
 | `host-death-in-storm`, `host-pause-with-queued-writes` and `crash-before-commit`, unchanged, on tmpfs | The presets' | 363 | None |
 | `shared-blocks-agent-kills.json` over vhost-user-blk with mirrors and `--random-faults 2`: 25 runs, 13 at a time | 170001-170025 | 19 | None |
-| `random-faults` and six workloads of `test/faults/testdata` with `--random-faults 2`, on ext4: 16 runs of 240 s at once, over the Go client and NBD, mirrored and not, and vhost-user-blk | 180001-180016 | 184 | In 4, `unit add-replica` was refused, which 0.4.0 fixes |
+| `random-faults` and six workloads of `test/faults/testdata` with `--random-faults 2`, on ext4: 16 runs of 240 s at once, over the Go client and NBD, mirrored and not, and vhost-user-blk | 180001-180016 | 184 | In 4, `unit add-replica` was refused, which 0.5.0 fixes |
 | A black-box NBD checker that a model tester wrote separately, with a network namespace and a faulty disk per node: 11 configurations of 240 s, with 1,294 faults | 401-411 | 417 | None. During a single cut link or hung disk, the longest request took 15.4 s |
 | `test/reproductions/testdata/upgrade_matrix.py`: upgrades from 0.1.0, 0.2.0 and 0.3.0~pre1 under load, after crashes and rolling, then a restore of the old backup; 21 cases | | | None |
 | `test/simulation` | 100,000 from 1 | | None |
