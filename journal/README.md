@@ -67,6 +67,7 @@
 | [request-shapes](decisions/request-shapes.md) | Requests other than 4 KiB overwrites |
 | [restore-and-recover](decisions/restore-and-recover.md) | A restore that keeps the newest copy, and `fencefs recover` |
 | [reverted-servers](decisions/reverted-servers.md) | Reverted servers |
+| [epoch-witnesses](decisions/epoch-witnesses.md) | Witnesses of a change of an in-sync set |
 | [ring-engine](decisions/ring-engine.md) | The ring engine returns, with a table that can be verified |
 | [saved-memory](decisions/saved-memory.md) | Admitting saved memory on exact evidence |
 | [ring-speed](decisions/ring-speed.md) | The size of the ring, and the pace of its background work |

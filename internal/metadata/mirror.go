@@ -68,6 +68,9 @@ func (u *Unit) addReplica(replica Replica) error {
 func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit) error) (Unit, error) {
 	unit, err := s.updateUnit(id, func(unit *Unit) error {
 		unit.Replicas = slices.Clone(unit.Replicas)
+		if unit.Mirror.IsRedundant() && s.GetClusterVersion() >= base.ClusterVersion8 { // It may have joined before that version.
+			unit.PairedEpoch = unit.Mirror.Epoch
+		}
 		return update(unit)
 	})
 	if err == nil {
@@ -137,9 +140,31 @@ func (c SetMirrorState) apply(s *State) (Unit, error) {
 	})
 }
 
+// AnnouncePairing precedes the SetMirrorState that adds the secondary of Expected to the in-sync set. The primary
+// gets a mark in between, so any log that it accepts knows that the secondary may have replaced it (safety rule 15).
+type AnnouncePairing struct {
+	Unit     base.UnitID
+	Expected base.ReplicaSet
+}
+
+func (c AnnouncePairing) apply(s *State) (Unit, error) {
+	return s.updateUnit(c.Unit, func(unit *Unit) error {
+		if unit.Mirror != c.Expected {
+			return fmt.Errorf("%w from %+v to %+v", ErrStaleEpoch, c.Expected, unit.Mirror)
+		}
+		unit.PairedEpoch = unit.Mirror.Epoch
+		return nil
+	})
+}
+
+// MayBeRedundant reports whether the secondary is in sync, or entries that the log lacks may have made it so.
+func (u Unit) MayBeRedundant() bool {
+	return u.Mirror.IsRedundant() || u.PairedEpoch != 0 && u.PairedEpoch == u.Mirror.Epoch
+}
+
 // HasUnverifiedReplicaSet reports whether a member of the in-sync set may in fact have left it.
 func (u Unit) HasUnverifiedReplicaSet() bool {
-	return u.Mirror.IsRedundant() && u.UnverifiedEpoch == u.Mirror.Epoch
+	return u.MayBeRedundant() && u.UnverifiedEpoch == u.Mirror.Epoch
 }
 
 // These return None only because Command requires a result.
@@ -150,7 +175,7 @@ type MarkReplicaSetsUnverified struct{}
 
 func (MarkReplicaSetsUnverified) apply(s *State) (None, error) {
 	for _, unit := range s.units.Values() {
-		if unit.Mirror.IsRedundant() {
+		if unit.MayBeRedundant() {
 			unit.UnverifiedEpoch = unit.Mirror.Epoch
 			s.units.Set(unit.ID, unit)
 		}

@@ -129,6 +129,7 @@ var commandTypes = [...]commandType{
 	150: describe[ConvertUnit]().since(base.ClusterVersion7),
 
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
+	141: describe[AnnouncePairing]().since(base.ClusterVersion8).with(TraitWakesNobody),
 
 	160: describe[StartArchive]().since(base.ClusterVersion7),
 	161: describe[SetArchiveMember]().since(base.ClusterVersion7),

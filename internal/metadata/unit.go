@@ -89,6 +89,8 @@ type Unit struct {
 	// IsMissingReplica is set from the removal of a replica until its successor, or until AcknowledgeDisk accepts one copy.
 	IsMissingReplica bool              `since:"8"`
 	Witnesses        RestoredWitnesses `since:"8"`
+	// PairedEpoch is the latest epoch whose secondary may have been in sync, or 0. For the present epoch, see MayBeRedundant.
+	PairedEpoch base.Epoch `since:"8"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

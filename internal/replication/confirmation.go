@@ -41,6 +41,12 @@ type confirmation struct {
 	lastIndex    uint64 // The end of its log in round.
 	durableIndex uint64
 	isSilent     bool
+	// connectionNumber and reportedConnectionCount are those of continuity. The latter is 0 without a report that the log contains.
+	connectionNumber, reportedConnectionCount uint64
+}
+
+func (latest confirmation) covers(round Round, index uint64) bool {
+	return latest.round >= round && min(latest.lastIndex, latest.durableIndex) >= index
 }
 
 // Confirmations holds the latest confirmation of every voter except the leader. It is immutable.
@@ -51,7 +57,7 @@ func (confirmations Confirmations) GetAgreement(round Round, index uint64) Agree
 	voterCount, confirmedCount, agreement := 1+len(confirmations), 1, AgreementUnanimous
 	for _, latest := range confirmations {
 		switch {
-		case latest.round >= round && min(latest.lastIndex, latest.durableIndex) >= index:
+		case latest.covers(round, index):
 			confirmedCount++
 		case latest.isSilent:
 			agreement = AgreementDegraded
@@ -77,6 +83,7 @@ func (c *Core) ListConfirmations() (confirmations Confirmations) {
 		if id := MemberID(rawID); !progress.IsLearner && id != c.id {
 			latest := c.leadership.confirmations[id]
 			latest.durableIndex, latest.isSilent = progress.Match, c.leadership.silentTicks[id] > maxSilentTicks
+			c.describeContinuity(id, &latest)
 			confirmations = append(confirmations, latest)
 		}
 	})

@@ -92,6 +92,7 @@ type Core struct {
 	// round stamps a leader's messages. answeredRound is that of the last message from a leader.
 	round, answeredRound Round
 	conflict             conflict
+	continuity           continuity
 
 	// log holds the completed writes; submitted includes the pending ones.
 	log               *raft.MemoryStorage
@@ -110,7 +111,7 @@ type Core struct {
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), foreignPeers: map[MemberID]*foreignPeerRecord{}}
-	c.removedAddresses = map[MemberID]string{}
+	c.removedAddresses, c.continuity, c.trustedTerm = map[MemberID]string{}, newContinuity(), disk.TrustedTerm
 	c.round = 1 // The zero Stamp confirms nothing.
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err
@@ -187,6 +188,7 @@ func (c *Core) startRaft() (err error) {
 func (c *Core) Tick() {
 	c.tickForeignPeers()
 	c.tickConflict()
+	c.tickContinuity()
 	if c.isPollingPeers() {
 		c.tickRecovery()
 	}

@@ -64,7 +64,9 @@ type Comparison struct {
 	Request       *ComparisonRequest `json:"request,omitempty"`
 	Reply         *ComparisonReply   `json:"reply,omitempty"`
 	// TrustedTerm is the sender's Status.TrustedTerm. Earlier releases ignore it.
-	TrustedTerm base.Term `json:"trusted_term,omitempty"`
+	TrustedTerm  base.Term     `json:"trusted_term,omitempty"`
+	CommitQuery  *CommitQuery  `json:"commit_query,omitempty"`
+	CommitReport *CommitReport `json:"commit_report,omitempty"`
 }
 
 // ComparisonRequest asks whether the recipient's log has the units' marks and the sender's last entry.
@@ -221,8 +223,12 @@ func (c *Core) stepComparison(sender MemberID, comparison Comparison) {
 		c.acceptComparisonRequest(sender, *comparison.Request)
 	case comparison.Reply != nil:
 		c.acceptComparisonReply(sender, *comparison.Reply)
+	case comparison.CommitQuery != nil:
+		c.answerCommitQuery(sender, *comparison.CommitQuery)
+	case comparison.CommitReport != nil:
+		c.acceptCommitReport(sender, *comparison.CommitReport)
 	default:
-		c.trustedTerm = max(c.trustedTerm, comparison.TrustedTerm)
+		c.raiseTrustedTerm(comparison.TrustedTerm)
 	}
 }
 

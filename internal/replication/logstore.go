@@ -17,18 +17,20 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 const logFormatVersion = 1
 
 // Every value is a protocol buffer.
 var (
-	versionKey   = []byte("version")    // UInt32Value.
-	hardStateKey = []byte("hard-state") // HardState.
-	voteFloorKey = []byte("vote-floor") // Entry without data.
-	snapshotKey  = []byte("snapshot")   // Snapshot.
-	historyKey   = []byte("history")    // BytesValue: a base.History in JSON.
-	diskIDKey    = []byte("disk-id")    // UInt64Value.
+	versionKey     = []byte("version")      // UInt32Value.
+	hardStateKey   = []byte("hard-state")   // HardState.
+	voteFloorKey   = []byte("vote-floor")   // Entry without data.
+	snapshotKey    = []byte("snapshot")     // Snapshot.
+	historyKey     = []byte("history")      // BytesValue: a base.History in JSON.
+	diskIDKey      = []byte("disk-id")      // UInt64Value.
+	trustedTermKey = []byte("trusted-term") // UInt64Value.
 )
 
 func newEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry/"), index) }
@@ -92,7 +94,7 @@ func (s *logStore) loadValue(key []byte, message proto.Message) error {
 }
 
 func (s *logStore) loadState() (DiskState, error) {
-	version, voteFloor := wrapperspb.UInt32(logFormatVersion), new(pb.Entry)
+	version, voteFloor, trustedTerm := wrapperspb.UInt32(logFormatVersion), new(pb.Entry), new(wrapperspb.UInt64Value)
 	state := DiskState{HardState: new(pb.HardState), Snapshot: new(pb.Snapshot)}
 	if err := s.loadValue(versionKey, version); err != nil {
 		return state, err
@@ -100,10 +102,12 @@ func (s *logStore) loadState() (DiskState, error) {
 	if version.GetValue() != logFormatVersion {
 		return state, fmt.Errorf("log format version is %d, but this release reads version %d", version.GetValue(), logFormatVersion)
 	}
-	err := errors.Join(s.loadValue(hardStateKey, state.HardState), s.loadValue(voteFloorKey, voteFloor), s.loadValue(snapshotKey, state.Snapshot))
+	err := errors.Join(s.loadValue(hardStateKey, state.HardState), s.loadValue(voteFloorKey, voteFloor), s.loadValue(snapshotKey, state.Snapshot),
+		s.loadValue(trustedTermKey, trustedTerm))
 	if err != nil {
 		return state, err
 	}
+	state.TrustedTerm = base.Term(trustedTerm.GetValue())
 	state.VoteFloor, s.lastIndex = identifyEntry(voteFloor), state.Snapshot.GetMetadata().GetIndex()
 	if s.lastIndex == 0 {
 		state.Snapshot = nil
@@ -175,6 +179,9 @@ func (s *logStore) addWrite(batch *logBatch, write *Write) {
 	}
 	if write.HardState != nil {
 		batch.setValue(hardStateKey, write.HardState)
+	}
+	if write.TrustedTerm != 0 {
+		batch.setValue(trustedTermKey, wrapperspb.UInt64(uint64(write.TrustedTerm)))
 	}
 	if floor := write.VoteFloor; floor != nil { // The first Write to a disk has one.
 		batch.setValue(voteFloorKey, &pb.Entry{Term: new(floor.Term), Index: new(floor.Index)})

@@ -314,6 +314,10 @@ func (n *Node) acceptsSender(ctx context.Context, message Message) bool {
 	return isAccepted
 }
 
+func (n *Node) reportConnected(peer MemberID) {
+	n.postAction(func() { n.core.ReportConnected(peer) })
+}
+
 func (n *Node) reportDisconnected(peer MemberID) {
 	n.postAction(func() { n.core.ReportDisconnected(peer) })
 }

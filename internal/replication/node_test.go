@@ -99,6 +99,25 @@ func TestPowerLossOfAllServers(t *testing.T) {
 	})
 }
 
+func TestTrustedTermOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.waitForConvergence(c.commitCommands(3))
+	for _, s := range c.servers {
+		s.stop()
+	}
+	trusted := c.servers[0]
+	c.removeDirectories(trusted.config.RuntimeDirectory)
+	c.startServers(trusted)
+	c.checkError(trusted.node.TrustDisk(t.Context()))
+	c.waitUntil("the recovery has ended", func() bool { return trusted.node.Status().Recovery == nil })
+	trusted.stop()
+	c.startServers(trusted)
+	if status := trusted.node.Status(); status.TrustedTerm == 0 {
+		t.Fatalf("the status is %+v, expected a trusted term", status)
+	}
+}
+
 func TestFollowerReturnsWithOldOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, isEmpty := range []bool{false, true} {

@@ -315,7 +315,7 @@ func (c *Core) TrustDisk() error {
 		return errors.New("this server has no log to trust: " + c.explainWait(survey))
 	}
 	if !survey.hasLeader {
-		c.trustedTerm = base.Term(survey.latest.Term)
+		c.raiseTrustedTerm(base.Term(survey.latest.Term))
 	}
 	c.finishRecovery(survey.latest)
 	return nil

@@ -36,6 +36,7 @@ const (
 type messageReceiver interface {
 	receiveMessage(message Message)
 	acceptsSender(ctx context.Context, message Message) bool
+	reportConnected(peer MemberID)
 	reportDisconnected(peer MemberID)
 }
 

@@ -95,7 +95,10 @@ func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting he
 			t.mutex.Unlock()
 		}
 		source.inboundMutex.Lock()
-		source.inboundNumber = max(source.inboundNumber, number)
+		if number > source.inboundNumber {
+			source.inboundNumber = number
+			t.receiver.reportConnected(senderID)
+		}
 		switch {
 		case number < source.inboundNumber:
 			err = errors.New("a newer connection has replaced this one")

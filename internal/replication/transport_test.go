@@ -23,6 +23,8 @@ type messageRecorder struct {
 
 func (r *messageRecorder) receiveMessage(message Message) { r.messages = append(r.messages, message) }
 
+func (r *messageRecorder) reportConnected(MemberID) {}
+
 func (r *messageRecorder) reportDisconnected(MemberID) {}
 
 func (r *messageRecorder) acceptsSender(_ context.Context, message Message) bool {

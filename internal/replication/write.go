@@ -49,17 +49,20 @@ type DiskState struct {
 	HardState *pb.HardState
 	// VoteFloor is the least up-to-date log that this server may vote for.
 	VoteFloor EntryID
+	// TrustedTerm is that of Status.
+	TrustedTerm base.Term
 	// Snapshot carries the membership and the hash chain as its data. The state is stored apart, under its mark.
 	Snapshot *pb.Snapshot
 	// Entries follow Snapshot.
 	Entries []*pb.Entry
 }
 
-// Write is one atomic change of a DiskState. Nil fields are unchanged.
+// Write is one atomic change of a DiskState. Zero fields are unchanged.
 type Write struct {
-	History   *base.History
-	HardState *pb.HardState
-	VoteFloor *EntryID
+	History     *base.History
+	HardState   *pb.HardState
+	VoteFloor   *EntryID
+	TrustedTerm base.Term
 	// Snapshot removes the entries up to its index, or all if ReplacesLog is set.
 	Snapshot    *pb.Snapshot
 	ReplacesLog bool

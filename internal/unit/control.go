@@ -28,6 +28,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.HandleFunc("POST "+control.LayersPath, newQueryHandler(u.readLayers))
 	mux.HandleFunc("POST "+control.SeekPath, newQueryHandler(u.seekData))
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
+	mux.Handle("POST "+control.LocalSwapPath, newChangeHandler(u, u.swapLocalMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
 	mux.Handle("POST "+control.SyncPath, newChangeHandler(u, u.syncDisk))
 	mux.Handle("POST "+control.VerifyPath, newChangeHandler(u, u.requestVerification))

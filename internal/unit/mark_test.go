@@ -42,3 +42,20 @@ func TestSwapIsDurableOnBothReplicas(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalMarkOfASecondaryOutlastsAnEarlierSwapAndARestart(t *testing.T) {
+	t.Parallel()
+	earlier, later := base.Mark{Index: 5, Hash: 1}, base.Mark{Index: 9, Hash: 3}
+	u := unittest.StartUnit(t, 2)
+	index := u.Record.GetSecondaryIndex()
+	requireError(t, u.GetClient(index).SwapLocalMark(t.Context(), earlier, later), control.ErrOutOfOrder)
+	requireError(t, u.GetClient(index).SwapLocalMark(t.Context(), later, later), control.ErrOutOfOrder)
+	require.NoError(t, u.GetClient(index).SwapLocalMark(t.Context(), base.Mark{}, later))
+	require.NoError(t, u.GetClient(index).SwapLocalMark(t.Context(), earlier, earlier))
+	require.NoError(t, u.GetClient(u.Record.PrimaryIndex).SwapMark(t.Context(), base.Mark{}, earlier))
+	u.Processes[index].Stop()
+	u.Processes[index].Start()
+	if actual := u.GetStatus(index).Mark; actual != later {
+		t.Errorf("the secondary has %v, expected %v", actual, later)
+	}
+}

@@ -250,6 +250,7 @@ func (d *Disk) applyWrite(write *replication.Write) {
 	state := &d.state
 	state.History = *cmp.Or(write.History, &state.History)
 	state.HardState = cmp.Or(write.HardState, state.HardState)
+	state.TrustedTerm = cmp.Or(write.TrustedTerm, state.TrustedTerm)
 	state.VoteFloor = *cmp.Or(write.VoteFloor, &state.VoteFloor)
 	if write.Snapshot != nil {
 		snapshotIndex := write.Snapshot.GetMetadata().GetIndex()

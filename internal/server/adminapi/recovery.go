@@ -130,6 +130,10 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Remedy = fmt.Sprintf("if %[1]s can return on its own disk, start it, which loses nothing. Otherwise remove %[1]s", name)
 		finding.Loss = fmt.Sprintf("nothing, unless the trusted server was behind: then any writes that %s saved alone", name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
+	case units.WaitForEpochWitnesses:
+		finding.Cause = "a server is silent, and too few replicas answer to show that no reverted server has lost a change of the unit's in-sync set"
+		finding.Remedy = "start that server or the silent replicas, which loses nothing. If the server cannot return, run 'fencefs server remove' for it"
+		finding.Loss = "nothing, unless another server has been reverted to a snapshot: then any writes that a silent replica saved alone"
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"
 		finding.Remedy = fmt.Sprintf("stop the guests, and restore the units' archive: see 'fencefs server restore --help'. In case they have none, first save this state with 'fencefs backup --server %s FILE'", l.name)

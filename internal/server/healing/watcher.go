@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/mutation"
 	"github.com/fencefs/fencefs/internal/server/metastore"
@@ -194,9 +195,9 @@ func (h *Healer) checkBothCopies(ctx context.Context, unit metadata.Unit) error 
 	return nil
 }
 
-// eraseSlot sends the request unless this server has lost the leadership, or the records that it was decided on have changed.
+// eraseSlot sends the request once no revert can undo the records that it was decided on (safety rule 15), unless they have changed.
 func (h *Healer) eraseSlot(ctx context.Context, client control.Client, slot metadata.ReplicaSlot, unit metadata.Unit, status control.Status) error {
-	if err := h.leader.ReadIndex(ctx); err != nil {
+	if err := h.units.ConfirmUnits(ctx, h.leader.BeginRead(), []base.UnitID{unit.ID}); err != nil {
 		return err
 	}
 	if currentSlot, currentUnit, _ := h.findSlot(slot.Name); currentSlot != slot || currentUnit.Mirror != unit.Mirror {

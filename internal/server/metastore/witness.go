@@ -14,6 +14,7 @@ type HashedLog interface {
 	GetCommittedMark() base.Mark
 	RetainMark(ctx context.Context, mark base.Mark) error
 	WatchAgreement(round replication.Round, index uint64) (replication.Agreement, <-chan struct{})
+	ExcludesRevert(index uint64) bool
 	WatchProposals() <-chan struct{}
 	CheckMark(ctx context.Context, unit base.UnitID, mark base.Mark) error
 }
@@ -25,6 +26,7 @@ type unreplicatedLog struct{}
 
 func (unreplicatedLog) GetRound() replication.Round                             { return 0 }
 func (unreplicatedLog) GetCommittedMark() base.Mark                             { return base.Mark{} }
+func (unreplicatedLog) ExcludesRevert(uint64) bool                              { return true }
 func (unreplicatedLog) RetainMark(context.Context, base.Mark) error             { return nil }
 func (unreplicatedLog) CheckMark(context.Context, base.UnitID, base.Mark) error { return nil }
 

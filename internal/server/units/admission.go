@@ -65,6 +65,11 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 	l := r.link
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.Mirror.Epoch == unit.Mirror.Epoch })
 	defer cancel()
+	if r.address == unit.GetPrimary() && needsEpochWitnesses(unit, previous) {
+		if err := r.confirmEpoch(ctx); err != nil {
+			return err
+		}
+	}
 	r.requestMutex.Lock()
 	defer r.requestMutex.Unlock()
 	state := l.leader.Clone()

@@ -304,7 +304,7 @@ func (w *archiveWriter) createLog(ctx context.Context, areaIndex int) snapshotRe
 	var area archive.Area
 	var err error
 	waitErr := w.leader.WaitUntil(ctx, pollInterval, func() bool {
-		if area, err = w.prepareAreas(areaIndex); errors.Is(err, errNoArea) {
+		if area, err = w.prepareAreas(ctx, areaIndex); errors.Is(err, errNoArea) {
 			w.archiveStatus.recordFailure(err)
 		}
 		return !errors.Is(err, errNoArea)
@@ -327,13 +327,15 @@ func (w *archiveWriter) createLog(ctx context.Context, areaIndex int) snapshotRe
 
 // prepareAreas returns the area at areaIndex, after growing it. It also reserves the other if that is
 // missing, so that the next snapshot needs no free space, neither in the pool nor under the unit.
-func (w *archiveWriter) prepareAreas(areaIndex int) (archive.Area, error) {
+func (w *archiveWriter) prepareAreas(ctx context.Context, areaIndex int) (archive.Area, error) {
 	unit, _, err := w.getUnit(w.id)
 	for index := 0; err == nil && index < metadata.ArchiveAreaCount; index++ {
 		if index != areaIndex && len(unit.Archive.Areas[index]) > 0 {
 			continue
 		}
-		unit, err = w.growArea(unit, index)
+		if unit, err = w.growArea(unit, index); err == nil {
+			err = w.confirmCommands(ctx) // In a log without the reservation, the area's blocks count as zeroed.
+		}
 		if area := unit.Archive.Areas[index]; err == nil && !w.isPreallocated[area[0]] {
 			err = w.volume.Preallocate(area)
 			w.isPreallocated[area[0]] = err == nil

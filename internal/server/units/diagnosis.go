@@ -37,6 +37,8 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 		return fmt.Errorf("%w: the disk of %s is old or empty", ErrUnprovenCopy, remaining.Name)
 	case unit.HasUnverifiedReplicaSet():
 		return fmt.Errorf("%w: the servers have continued from a disk that may not know %s to be out of sync", ErrUnprovenCopy, remaining.Name)
+	case unit.MayBeRedundant() && l.mayHaveLostEpoch():
+		return fmt.Errorf("%w: %w", ErrUnprovenCopy, errTooFewWitnesses)
 	case own.Mirror.IsProvenCurrent || other != nil && other.Mirror.LocalFlushCounter <= own.Mirror.LocalFlushCounter:
 		return l.waitForDiskCheck(ctx, unit, remaining)
 	default:
@@ -94,6 +96,8 @@ const (
 	WaitForCredentials
 	// WaitForHosts is a rebooted replica without a mirror, or a restarted third-party target, which lacks the evidence of ListAwaitedHosts.
 	WaitForHosts
+	// WaitForEpochWitnesses is a replica that cannot continue alone while a server and too many replicas are silent.
+	WaitForEpochWitnesses
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -113,6 +117,10 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 		return m.diagnoseVerification(unit)
 	case found && unit.ThirdParty && l.hasAuthenticationFailed.Load():
 		return Wait{WaitForCredentials, primary}
+	case found && !unit.ThirdParty && !m.IsReachable(unit.ID) && l.awaitsEpochWitnesses(unit):
+		return Wait{WaitForEpochWitnesses, primary}
+	case found && !unit.ThirdParty && l.findServingPrimary(unit) == nil && l.isBehindReplica(unit):
+		return Wait{WaitForRestore, primary}
 	case !state.IsUnitReady(unit) || !m.IsReachable(unit.ID):
 		return m.diagnoseOutage(unit)
 	case state.GetUnitSpace(unit.ID).Zeroed == 0 && reusewriter.IsZeroingPaced(state, unit):
@@ -120,6 +128,13 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 	default:
 		return Wait{}
 	}
+}
+
+// isBehindReplica reads the record after the statuses, since an epoch can have begun after that of the caller.
+func (l *link) isBehindReplica(unit metadata.Unit) bool {
+	statuses, _ := l.listStatuses(unit)
+	current, _, _ := l.getUnit(l.id)
+	return current.Mirror == unit.Mirror && hasUnknownEpoch(unit, statuses)
 }
 
 func (m *Manager) diagnoseOutage(unit metadata.Unit) Wait {

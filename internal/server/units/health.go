@@ -41,6 +41,11 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 	if next, isKnown := l.planMirror(unit); !isKnown {
 		return nil
 	} else if next != unit.Mirror {
+		if next.Epoch == unit.Mirror.Epoch {
+			if isWitnessed, err := l.witnessPairing(unit); !isWitnessed {
+				return err
+			}
+		}
 		if err = l.trustWitnessedPrimary(unit, next.PrimaryIndex); err != nil {
 			return err
 		}
@@ -70,6 +75,9 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	if getAssignedSet(unit).Epoch == 0 || !isKnown {
 		return unit.Mirror, isKnown
 	}
+	if hasUnknownEpoch(unit, statuses) {
+		return unit.Mirror, false
+	}
 	// A receipt can be newer than the status of a secondary that receives flushes, but not than that of one that has rebooted.
 	if secondary := &statuses[unit.Mirror.GetSecondaryIndex()]; *secondary != nil && !(*secondary).Mirror.IsProvenCurrent &&
 		!control.HasCurrentData(unit.Mirror, l.getIdentity(unit, true), *secondary) {
@@ -82,10 +90,23 @@ func (l *link) planMirror(unit metadata.Unit) (next base.ReplicaSet, isKnown boo
 	if next == unit.Mirror {
 		next = l.planSlowDiskSwitchover(unit, statuses)
 	}
+	if next.Epoch != unit.Mirror.Epoch && unit.MayBeRedundant() && l.mayHaveLostEpoch() {
+		return next, false
+	}
 	if next.IsRedundant() || !unit.Mirror.IsRedundant() {
 		return next, true
 	}
 	return next, l.mayBeOnlyCopy(unit, next.PrimaryIndex, statuses[next.PrimaryIndex])
+}
+
+// hasUnknownEpoch reports whether a member of the in-sync set has begun an epoch that the log lacks, and so may have continued alone.
+func hasUnknownEpoch(unit metadata.Unit, statuses [metadata.MaxReplicasPerUnit]*control.Status) bool {
+	for index, status := range statuses {
+		if status != nil && unit.Mirror.IsInSync(index) && HoldsDataOf(*status, unit) && status.Mirror.Epoch > unit.Mirror.Epoch && !status.Mirror.WasSecondary {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeOnlyCopy reports whether the in-sync set may shrink now to the replica at index, which was chosen by its status.

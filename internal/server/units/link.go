@@ -29,6 +29,7 @@ type link struct {
 	logLimiter rate.Sometimes
 	replicas   workerSet[metadata.Replica, *replica] // Empty for a third-party unit.
 	swaps      *swapQueue
+	pairing    pairingSwap // Only superviseUnit uses it.
 	// A fence has a session of its own, so that it never waits behind data
 	// commands (safety rule 2). Each is nil while there is none.
 	fenceSession, dataSession atomic.Pointer[initiator.Session]

@@ -132,7 +132,8 @@ func (l *link) attemptSwap(ctx context.Context) bool {
 		return l.attemptStamp(ctx)
 	}
 	primary := l.findServingPrimary(unit)
-	if primary == nil {
+	// The swap also replaces the secondary's mark, which can be a later one.
+	if _, areKnown := l.listStatuses(unit); primary == nil || unit.Mirror.IsRedundant() && !areKnown {
 		return false
 	}
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.GetPrimary() == unit.GetPrimary() })

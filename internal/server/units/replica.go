@@ -28,6 +28,7 @@ type replica struct {
 	pollRequests chan struct{}
 	disk         diskMonitor
 	admissions   *batchQueue[base.Key]
+	markRequests *batchQueue[struct{}]
 
 	mutex sync.Mutex
 	observation
@@ -59,7 +60,7 @@ func (l *link) newReplica(address metadata.Replica) *replica {
 	return &replica{
 		link: l, address: address, client: l.config.NewControlClient(l.leader.Term(), address),
 		answerTime: now, witnessDeadline: now.Add(l.config.WitnessTime), pollRequests: make(chan struct{}, 1),
-		admissions: newBatchQueue[base.Key](),
+		admissions: newBatchQueue[base.Key](), markRequests: newBatchQueue[struct{}](),
 	}
 }
 
@@ -68,6 +69,7 @@ func (r *replica) run(ctx context.Context) {
 	group.Go(func() { r.keepConfigured(ctx) })
 	group.Go(func() { r.runDiskChecks(ctx) })
 	group.Go(func() { r.admissions.run(ctx, r.admitKeys) })
+	group.Go(func() { r.markRequests.run(ctx, r.storeMark) })
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for r.pollStatus(ctx); ctx.Err() == nil; {

@@ -7,8 +7,11 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// SwapPath is the URL path of Client.SwapMark.
-const SwapPath = "/v1/swap"
+// URL paths of Client.SwapMark and Client.SwapLocalMark.
+const (
+	SwapPath      = "/v1/swap"
+	LocalSwapPath = "/v1/swap-local"
+)
 
 // SwapRequest replaces a unit's mark, provided that it is Expected.
 type SwapRequest struct {
@@ -22,4 +25,10 @@ type SwapRequest struct {
 // with ErrOutOfOrder if the unit has any other mark. It may run beside the other calls.
 func (c Client) SwapMark(ctx context.Context, expected, next base.Mark) error {
 	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(SwapPath), SwapRequest{c.newStamp(), expected, next}, nil)
+}
+
+// SwapLocalMark is SwapMark for one replica in any role, and does not wait for its peer. It needs cluster version 8.
+// If expected equals next, it only makes that mark, or a later one, durable.
+func (c Client) SwapLocalMark(ctx context.Context, expected, next base.Mark) error {
+	return callJSON(ctx, c.HTTP, http.MethodPost, c.buildURL(LocalSwapPath), SwapRequest{c.newStamp(), expected, next}, nil)
 }

@@ -22,6 +22,8 @@ type Witnesses struct {
 	round, firstUnconfirmedRound atomic.Uint64
 }
 
+var _ metastore.HashedLog = (*Witnesses)(nil)
+
 // Attach returns log with w as its witnesses.
 func (w *Witnesses) Attach(log metastore.Log) metastore.Log {
 	return struct {
@@ -58,6 +60,9 @@ func (w *Witnesses) WatchAgreement(round replication.Round, _ uint64) (replicati
 		return replication.AgreementUnanimous, nil
 	}
 }
+
+// ExcludesRevert implements metastore.HashedLog. No connection between the servers breaks.
+func (w *Witnesses) ExcludesRevert(uint64) bool { return true }
 
 // WatchProposals implements metastore.HashedLog.
 func (w *Witnesses) WatchProposals() <-chan struct{} {

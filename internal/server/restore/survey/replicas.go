@@ -246,6 +246,8 @@ func (d *replicatedDevice) explainRisk(r *surveyedReplica) string {
 	case r.Failure == nil && !r.status.Mirror.IsResynchronizing &&
 		(precedesRestore(r.status.Mirror.Epoch, newest.Mirror.Epoch) || !isRelated([]base.History{r.status.History}, []base.History{newest.History})):
 		return "was left out by an earlier restore"
+	case r.Failure == nil && r.status.Mirror.Epoch == newest.Mirror.Epoch && r.status.DiskID != newest.DiskID && !r.status.Mirror.WasSecondary && !newest.Mirror.WasSecondary:
+		return fmt.Sprintf("has also been the primary of epoch %d", newest.Mirror.Epoch)
 	case isUnreplacedPrimary(newest.Mirror), d.hasLeftPair(r):
 		return ""
 	case r.status == nil:

@@ -36,3 +36,16 @@ func TestEpochsShowAnUnknownSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoPrimariesOfOneEpochAreARisk(t *testing.T) {
+	for wasSecondary, expectedCount := range map[bool]int{false: 1, true: 0} {
+		mirror := control.MirrorStatus{Epoch: 3, State: control.MirrorAlone}
+		newest := &surveyedReplica{Replica: metadata.Replica{Name: "b"}, status: &control.Status{DiskID: 1, Mirror: mirror}}
+		mirror.WasSecondary = wasSecondary
+		other := &surveyedReplica{Replica: metadata.Replica{Name: "a"}, status: &control.Status{DiskID: 2, Mirror: mirror}}
+		device := replicatedDevice{replicas: []*surveyedReplica{newest, other}, newest: newest}
+		if risks := device.ListRisks(); len(risks) != expectedCount {
+			t.Errorf("with wasSecondary = %t the risks are %v, expected %d", wasSecondary, risks, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+# Witnesses of a change of an in-sync set
+
+## Problem
+
+Safety rule 15 covered replies and the leader's writes, but not a pair's epoch. One revert could lose the entry with which a replica left the in-sync set,
+and the next leader promoted that replica. `test/models/insync` finds that in 6 steps with the rules of cluster version 7.
+
+The usual witnesses do not help. A swap needs a serving primary, and the unit in question has none. After a machine's failure, many units have none.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Wait for every server | A machine with a server and a primary could not fail |
+| Require a majority of the serving units | Two storage machines with a third server lose every unit's service at once, so no unit could go first |
+| Require both replicas after every election | The same failure of one machine would stop its pairs |
+| Quorums of replicas alone | With half of them on each of two machines, the two halves do not intersect. One machine's failure would always wait |
+| A register of epochs on the replicas, apart from the marks | It stops a stale promotion, but the servers could still abandon the only log with that epoch, since they choose by marks |
+| A lease: trust a majority for some seconds after the leader's silence | It depends on clocks, and delays each failover by the lease |
+| Marks on half of the replicas, read from more than half, from the peer, or replaced by unbroken connections | Chosen |
+
+The connections settle the tie. The design already assumes that a revert breaks every connection that has carried data since the snapshot. Each server asks the others for their
+committed entries five times a second, with a nonce that changes at each accepted connection. A report thus dates from after all earlier connections. A heartbeat would not do: it can
+wait in the socket of a paused server, and arrive after the reverted server's new connection.
+
+## What each rule is for
+
+The model fails without any one of them.
+
+| Rule | Without it |
+|---|---|
+| The remaining replica has the mark | It answers as a peer with an old mark, or the servers abandon the log with its epoch |
+| Half of the replicas have it | More than half can answer without it |
+| A second entry tells a majority that the epoch is committed | The reverted server elects a leader that truncates the last copy, and all servers then agree |
+| The evidence is checked after the commit | A leader that is reverted to between its check and its proposal skips it. The check before the proposal only keeps both replicas eligible during a wait |
+| A pairing is announced, and marked on the primary | A log with the primary alone needs no evidence, although that primary has been replaced |
+
+Requiring evidence for every epoch would have avoided the announcement, but a lone primary could then not restart beside a dead peer and a dead server.
+
+## Cost
+
+- With all servers up, a failover waits for the slowest server's append, for at most 5 ms before it asks the replicas.
+- With a server down: those 5 ms, one more commit, and one state write on half of the replicas.
+- A pair cannot fail over while a server is down and more than half of all replicas are, or exactly half are and another server has restarted or reconnected since.
+  A cluster with one pair is at exactly half whenever a replica is down.
+- Each server sends each other one ten small messages a second.
+
+## What remains
+
+- The survivors cannot see a revert whose connections were idle: one side frozen with its clock since before the snapshot. That is exactly the failure of the other machine.
+- Removing the silent server, or giving it an empty disk, after another was reverted takes the last copy of the entry. Only the replicas' marks then expose the log.
+- The quorums count the replicas of the leader's log. A lost entry that removed a replica can leave them one short of intersecting. The model has a fixed set.
+- Before cluster version 8 the old rule applies, since older replicas and servers lack both requests.

@@ -1,0 +1,159 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/admin"
+)
+
+// findServerRoles returns the leader of a settled cluster, and its two followers.
+func (c *Cluster) findServerRoles() (leader, first, second *Node) {
+	c.WaitUntilSettled()
+	leader = c.FindLeader()
+	followers := slices.DeleteFunc(slices.Clone(c.Servers), func(server *Node) bool { return server == leader })
+	return leader, followers[0], followers[1]
+}
+
+// startMediatedGuest returns a guest on unit0 whose host has no flush receipts, and so is no witness.
+func (c *Cluster) startMediatedGuest() *Guest {
+	c.Hosts[0].ConfigureClient = func(settings *client.Config) { settings.DisableDirectIO = true }
+	guest, err := c.createUnstripedImage().TakeOver(c.Hosts[0])
+	c.RequireSuccess(err)
+	guest.Save(guest.Image.GetSpan(0, 1))
+	return guest
+}
+
+// requireNoStaleRead reads the image of guest on a log that lacks the epoch of its last write, and later starts the stopped nodes.
+func (c *Cluster) requireNoStaleRead(guest *Guest, stopped ...*Node) {
+	var isRead bool
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		isRead = guest.ReadAll()
+	}()
+	select {
+	case <-done:
+		c.Fail("the read ended without the only current replica (succeeded: %t)", isRead)
+	case <-time.After(30 * time.Second):
+	}
+	for _, node := range stopped {
+		node.Start()
+	}
+	c.RequireProgress("the read", func() { <-done })
+}
+
+func runOnOneAndTwoPairs(t *testing.T, scenario func(*Cluster)) {
+	MarkParallel(t)
+	for name, replicaCounts := range map[string][]int{"one pair": {2}, "two pairs": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			MarkParallel(t)
+			Run(t, Options{ReplicaCounts: replicaCounts}, scenario)
+		})
+	}
+}
+
+func TestRevertPromotesNoStaleSecondary(t *testing.T) {
+	runOnOneAndTwoPairs(t, func(c *Cluster) {
+		guest := c.startMediatedGuest()
+		primary, secondary := c.findRoles(c.Units[0])
+		leader, reverted, lagging := c.findServerRoles()
+		lagging.Kill()
+		snapshot := reverted.SnapshotMachine()
+		secondary.Kill()
+		guest.requireSaveWithin(3 * time.Second)
+		for _, node := range []*Node{leader, primary, reverted} {
+			node.Kill()
+		}
+		reverted.RevertMachine(snapshot)
+		for _, node := range []*Node{secondary, reverted, lagging} {
+			node.Start()
+		}
+		c.requireNoStaleRead(guest, leader, primary)
+	})
+}
+
+func TestRevertReinstatesNoReplacedPrimary(t *testing.T) {
+	runOnOneAndTwoPairs(t, func(c *Cluster) {
+		guest := c.startMediatedGuest()
+		primary, secondary := c.findRoles(c.Units[0])
+		leader, reverted, lagging := c.findServerRoles()
+		secondary.Kill()
+		guest.requireSaveWithin(3 * time.Second)
+		time.Sleep(11 * time.Second) // The primary gets the last mark before the secondary's return.
+		lagging.Kill()
+		snapshot := reverted.SnapshotMachine()
+		secondary.Start()
+		WaitUntil(context.Background(), func() bool {
+			listed, _ := c.FindReplica(secondary)
+			return listed.IsInSync
+		})
+		primary.Kill()
+		guest.requireSaveWithin(3 * time.Second)
+		for _, node := range []*Node{leader, secondary, reverted} {
+			node.Kill()
+		}
+		reverted.RevertMachine(snapshot)
+		for _, node := range []*Node{primary, reverted, lagging} {
+			node.Start()
+		}
+		c.requireNoStaleRead(guest, leader, secondary)
+	})
+}
+
+// Half of the replicas remain, so only the connection between the other two servers excludes a revert.
+func TestPairsFailOverWhenAServerAndHalfOfTheReplicasFail(t *testing.T) {
+	runOnOneAndTwoPairs(t, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		for index := range 4 {
+			leader, follower, _ := c.findServerRoles()
+			failed := []*Node{[]*Node{leader, follower}[index%2]}
+			for _, pair := range c.Units {
+				primary, _ := c.findRoles(pair)
+				failed = append(failed, primary)
+			}
+			restore := c.Partition(failed, slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return slices.Contains(failed, node) }))
+			if index >= 2 {
+				for _, node := range failed {
+					node.Kill()
+				}
+			}
+			guest.requireSaveWithin(4 * time.Second)
+			restore()
+			for _, node := range failed {
+				if !node.IsRunning() {
+					node.Start()
+				}
+			}
+		}
+	})
+}
+
+// A server that has restarted since another fell silent looks like a reverted one.
+func TestFailoverAfterAServersRestartNeedsMostReplicas(t *testing.T) {
+	runOnOneAndTwoPairs(t, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		primary, _ := c.findRoles(c.Units[0])
+		_, restarted, silent := c.findServerRoles()
+		silent.Kill()
+		restarted.Kill()
+		restarted.Start()
+		time.Sleep(5 * time.Second)
+		primary.Kill()
+		if len(c.Units) == 1 {
+			time.Sleep(10 * time.Second)
+			if findings := CallUntilSuccess(c, admin.ListFindings, admin.Empty{}); len(findings) != 1 || !strings.Contains(findings[0].Remedy, "fencefs server remove") {
+				c.Fail("the findings are %+v, expected one about the silent server", findings)
+			}
+			silent.Start()
+		}
+		guest.requireSaveWithin(3 * time.Second)
+		if primary.Start(); !silent.IsRunning() {
+			silent.Start()
+		}
+	})
+}

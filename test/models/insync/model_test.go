@@ -1,0 +1,262 @@
+// Package insync_test checks the rules by which a pair changes its in-sync set (safety rule 15), beside
+// one reverted server or a trusted disk of a server that was behind. See internal/server/units/epochwitness.go.
+//
+// No node is ever marked as down: each step needs only the nodes that it names, so any other may be silent.
+// One server leads until the fault. After a revert, another server can lead with any whose log is a prefix of its own.
+package insync_test
+
+import "github.com/fencefs/fencefs/test/models/checker"
+
+const (
+	violationStaleService = "a primary serves without a saved write"
+
+	serverCount     = 3
+	revertedIndex   = 0
+	pairSize        = 2
+	maxReplicaCount = 4
+	maxEntryCount   = 7
+)
+
+// entry is the pair's record after one entry. The entries form a tree, and the index of one stands for the log that ends with it.
+type entry struct {
+	parent, epoch, pairedEpoch, primary uint8
+	isRedundant, isUnverified           bool
+}
+
+type server struct {
+	log, commit uint8
+	// hasReport is set, by server, if the log has had its committed entries since the third server connected.
+	hasReport [serverCount]bool
+	// preparedLog is a log that a majority has known to be committed, or 0. excludesRevert is the result of continuity for it.
+	preparedLog    uint8
+	excludesRevert bool
+}
+
+// replica is one of the pair, or only has a mark.
+type replica struct {
+	mark, epoch                             uint8
+	isPrimary, isSynchronized, hasLastWrite bool
+}
+
+type state struct {
+	entries    [maxEntryCount]entry
+	entryCount uint8
+	servers    [serverCount]server
+	replicas   [maxReplicaCount]replica
+	hasFaulted bool
+}
+
+type model struct {
+	scenario
+	removedRules []rule
+}
+
+func (m model) GetInitialState() state {
+	s := state{entryCount: 1}
+	s.entries[0] = entry{epoch: 1, isRedundant: m.startsInSync}
+	s.replicas[0] = replica{epoch: 1, isPrimary: true, isSynchronized: m.startsInSync, hasLastWrite: true}
+	s.replicas[1] = replica{epoch: 1, hasLastWrite: m.startsInSync}
+	if m.startsInSync {
+		s.entries[0].pairedEpoch = 1
+	}
+	for index := range s.servers {
+		s.servers[index].hasReport = [serverCount]bool{true, true, true}
+	}
+	return s
+}
+
+func (model) FindDeadlock(*state) string { return "" }
+
+func (model) FindViolation(s *state) string {
+	for index := range uint8(pairSize) {
+		if s.isServing(index) && !s.replicas[index].hasLastWrite {
+			return violationStaleService
+		}
+	}
+	return ""
+}
+
+// contains reports whether log has the entry mark.
+func (s *state) contains(log, mark uint8) bool {
+	for log > mark {
+		log = s.entries[log].parent
+	}
+	return log == mark
+}
+
+func (s *state) isServing(index uint8) bool {
+	own, peer := s.replicas[index], s.replicas[1-index]
+	return own.isPrimary && (!own.isSynchronized || !peer.isPrimary && peer.epoch == own.epoch) // A synchronized primary needs its peer.
+}
+
+// stepAdder adds the successor that apply makes of the current state, if isEnabled.
+type stepAdder func(isEnabled bool, apply func(*state), format string, arguments ...uint8)
+
+func (m model) AddSuccessors(current *state, successors *checker.Successors[state]) {
+	addStep := func(isEnabled bool, apply func(*state), format string, arguments ...uint8) {
+		if isEnabled {
+			next := *current
+			apply(&next)
+			successors.AddInput(&next, format, arguments...)
+		}
+	}
+	for leader := range uint8(serverCount) {
+		isLeader := leader == m.firstLeader || current.hasFaulted && !m.trustsDisk && (m.repeatsReports || leader != revertedIndex)
+		if !isLeader {
+			continue
+		}
+		for partner := range uint8(serverCount) {
+			if partner != leader {
+				m.addServerSteps(current, addStep, leader, partner)
+			}
+		}
+		m.addReplicaSteps(current, addStep, leader)
+	}
+	m.addFaults(current, addStep)
+}
+
+func (m model) addFaults(current *state, addStep stepAdder) {
+	for log := range current.entryCount {
+		addStep(!m.trustsDisk && !current.hasFaulted && current.contains(current.servers[revertedIndex].log, log), func(s *state) {
+			s.servers[revertedIndex], s.hasFaulted = server{log: log, commit: min(log, s.servers[revertedIndex].commit)}, true
+			for index := range s.servers {
+				for silent := range s.servers {
+					s.servers[index].hasReport[silent] = silent == index || silent == revertedIndex || !m.has(ruleForgetReportsAtConnection)
+				}
+			}
+		}, "revert server %d to entry %d", revertedIndex, log)
+	}
+	addStep(m.trustsDisk && !current.hasFaulted && current.entryCount < m.entryCount, func(s *state) {
+		log := s.servers[revertedIndex].log
+		record := s.entries[log]
+		record.isUnverified = m.has(ruleVerifyAfterTrust) && record.mayBeRedundant()
+		log, s.hasFaulted = s.addEntry(log, record), true
+		for index := range s.servers {
+			s.servers[index] = server{log: log, commit: log, hasReport: s.servers[index].hasReport}
+		}
+	}, "only the disk of server %d remains, and is trusted", revertedIndex)
+}
+
+func (e entry) mayBeRedundant() bool { return e.pairedEpoch == e.epoch || e.isRedundant }
+
+func (s *state) addEntry(parent uint8, record entry) uint8 {
+	record.parent = parent
+	s.entries[s.entryCount] = record
+	s.entryCount++
+	return s.entryCount - 1
+}
+
+// addServerSteps adds the steps of the majority of leader and partner.
+func (m model) addServerSteps(current *state, addStep stepAdder, leader, partner uint8) {
+	log, third := current.servers[leader].log, serverCount-leader-partner
+	addStep(m.repeatsReports && current.contains(log, current.servers[partner].commit), func(s *state) {
+		s.servers[leader].hasReport[partner] = true
+	}, "server %d gets a report of server %d", leader, partner)
+	if !current.contains(log, current.servers[partner].log) {
+		return
+	}
+	addStep(true, func(s *state) {
+		s.servers[partner].log, s.servers[leader].commit = log, log
+	}, "server %d replicates to server %d", leader, partner)
+	if current.servers[partner].log != log || current.servers[leader].commit != log {
+		return
+	}
+	hasEveryMark := true
+	for _, r := range current.replicas {
+		hasEveryMark = hasEveryMark && current.contains(log, r.mark)
+	}
+	mayTruncate := current.contains(log, current.servers[third].commit) || hasEveryMark
+	addStep(mayTruncate && !current.contains(current.servers[third].log, log), func(s *state) {
+		s.servers[third].log, s.servers[third].commit = log, 0
+	}, "servers %d and %d replace the log of the third", leader, partner)
+	record := current.entries[log]
+	addStep(current.replicas[record.primary].epoch < record.epoch && current.replicas[record.primary].epoch <= record.pairedEpoch, func(s *state) {
+		if m.has(ruleSpreadCommitIndex) {
+			s.servers[partner].commit = log
+		}
+		s.servers[leader].preparedLog, s.servers[leader].excludesRevert = log, s.servers[leader].hasReport[third]
+	}, "server %d prepares the epoch with server %d", leader, partner)
+	m.addProposals(current, addStep, leader, partner)
+}
+
+func (m model) addProposals(current *state, addStep stepAdder, leader, partner uint8) {
+	log := current.servers[leader].log
+	record := current.entries[log]
+	propose := func(isEnabled bool, next entry, format string, argument uint8) {
+		addStep(isEnabled && current.entryCount < m.entryCount, func(s *state) {
+			index := s.addEntry(log, next)
+			s.servers[leader].log, s.servers[leader].commit, s.servers[partner].log = index, index, index
+		}, "servers %d and %d commit that "+format, leader, partner, argument)
+	}
+	for index := range uint8(pairSize) {
+		r := current.replicas[index]
+		isEligible := (index == record.primary || record.isRedundant) && r.epoch == record.epoch && current.contains(log, r.mark)
+		next := entry{epoch: record.epoch + 1, pairedEpoch: record.pairedEpoch, primary: index}
+		propose(isEligible && !record.isUnverified, next, "replica %d continues alone", index)
+	}
+	primary, next := current.replicas[record.primary], record
+	isSynchronized := primary.isPrimary && primary.isSynchronized && primary.epoch == record.epoch && current.contains(log, primary.mark)
+	switch {
+	case record.isUnverified:
+		next.isUnverified = false
+		isVerified := true
+		for _, r := range current.replicas[:pairSize] {
+			isVerified = isVerified && current.contains(log, r.mark) && r.epoch <= record.epoch
+		}
+		propose(isVerified, next, "the set of epoch %d is verified", record.epoch)
+	case record.isRedundant:
+	case record.pairedEpoch != record.epoch && m.has(ruleAnnouncePairing):
+		next.pairedEpoch = record.epoch
+		propose(isSynchronized, next, "the pairing of epoch %d is announced", record.epoch)
+	default:
+		next.isRedundant, next.pairedEpoch = true, record.epoch
+		propose(isSynchronized && (primary.mark == log || !m.has(ruleMarkBeforePairing)), next, "the secondary of epoch %d is in sync", record.epoch)
+	}
+}
+
+// addReplicaSteps adds the requests of leader to the replicas. They need no other server.
+func (m model) addReplicaSteps(current *state, addStep stepAdder, leader uint8) {
+	log := current.servers[leader].commit
+	record := current.entries[log]
+	for index := range m.replicaCount {
+		isAnnounced := index == record.primary && record.mayBeRedundant() && !record.isRedundant
+		isMarkDue := log == current.servers[leader].preparedLog && current.replicas[record.primary].epoch < record.epoch || isAnnounced
+		addStep(isMarkDue && current.contains(log, current.replicas[index].mark), func(s *state) {
+			s.replicas[index].mark = log
+		}, "server %d gives replica %d its mark", leader, index)
+	}
+	primary, secondary := current.replicas[record.primary], current.replicas[1-record.primary]
+	addStep(primary.epoch < record.epoch && current.contains(log, primary.mark) && m.isEpochConfirmed(current, leader), func(s *state) {
+		s.replicas[record.primary] = replica{mark: primary.mark, epoch: record.epoch, isPrimary: true, hasLastWrite: primary.hasLastWrite}
+		s.replicas[1-record.primary].hasLastWrite = false
+		s.servers[leader].preparedLog, s.servers[leader].excludesRevert = 0, false
+	}, "server %d gives replica %d epoch %d, in which it saves a write", leader, record.primary, record.epoch)
+	canFollow := secondary.epoch < record.epoch || secondary.epoch == record.epoch && !secondary.isPrimary
+	addStep(!m.startsInSync && primary.isPrimary && primary.epoch == record.epoch && canFollow && current.contains(log, secondary.mark), func(s *state) {
+		s.replicas[record.primary].isSynchronized = true
+		s.replicas[1-record.primary] = replica{mark: secondary.mark, epoch: record.epoch, hasLastWrite: true}
+	}, "server %d lets replica %d synchronize its peer", leader, record.primary)
+}
+
+// isEpochConfirmed reports whether leader may let the primary of its committed log begin that epoch.
+func (m model) isEpochConfirmed(s *state, leader uint8) bool {
+	own := s.servers[leader]
+	record, isUnanimous := s.entries[own.commit], true
+	for _, other := range s.servers {
+		isUnanimous = isUnanimous && s.contains(other.log, own.commit)
+	}
+	if isUnanimous || s.replicas[record.primary].epoch > record.pairedEpoch || !m.has(ruleConfirmEpoch) {
+		return true
+	}
+	var markCount uint8
+	for _, r := range s.replicas[:m.replicaCount] {
+		if r.mark == own.commit {
+			markCount++
+		}
+	}
+	isStored := own.preparedLog == own.commit &&
+		(s.replicas[record.primary].mark == own.commit || !m.has(ruleMarkRemainingReplica)) &&
+		(2*markCount >= m.replicaCount || !m.has(ruleMarkHalf))
+	excludesLostEpoch := s.replicas[1-record.primary].mark == own.commit || 2*markCount > m.replicaCount || own.excludesRevert
+	return isStored && (excludesLostEpoch || !m.has(ruleExcludeLostEpoch))
+}

@@ -1,0 +1,65 @@
+package insync_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/test/models/checker"
+)
+
+type rule string
+
+const (
+	ruleConfirmEpoch              rule = "an epoch needs more than a majority"
+	ruleMarkRemainingReplica      rule = "the remaining replica has the mark"
+	ruleMarkHalf                  rule = "half of the replicas have the mark"
+	ruleSpreadCommitIndex         rule = "a majority knows the epoch to be committed"
+	ruleExcludeLostEpoch          rule = "the log is shown to lack no epoch"
+	ruleForgetReportsAtConnection rule = "a new connection voids the reports"
+	ruleAnnouncePairing           rule = "a pairing is announced"
+	ruleMarkBeforePairing         rule = "the primary has the mark of the announcement"
+	ruleVerifyAfterTrust          rule = "a trusted log waits for both replicas"
+)
+
+// rulesOfVersion8 are those that earlier cluster versions lack.
+var rulesOfVersion8 = []rule{ruleConfirmEpoch, ruleAnnouncePairing, ruleMarkBeforePairing}
+
+func (m model) has(r rule) bool { return !slices.Contains(m.removedRules, r) }
+
+type scenario struct {
+	replicaCount, entryCount, firstLeader uint8
+	startsInSync                          bool
+	// trustsDisk replaces the revert by the loss of two disks.
+	trustsDisk bool
+	// repeatsReports lets the servers report their commits after the revert, and the reverted one lead. Both multiply the states.
+	repeatsReports bool
+	rules          []rule
+}
+
+// Each scenario holds with all rules, and fails at cluster version 7, and without any one of the rules that it lists.
+var scenarios = map[string]scenario{
+	"reverted leader": {replicaCount: 2, entryCount: 3, firstLeader: revertedIndex, startsInSync: true, repeatsReports: true,
+		rules: []rule{ruleSpreadCommitIndex}},
+	"reverted follower": {replicaCount: 2, entryCount: 3, firstLeader: 1, startsInSync: true, repeatsReports: true,
+		rules: []rule{ruleConfirmEpoch, ruleExcludeLostEpoch, ruleForgetReportsAtConnection}},
+	"two pairs":               {replicaCount: 4, entryCount: 3, firstLeader: 1, startsInSync: true, rules: []rule{ruleMarkRemainingReplica, ruleMarkHalf}},
+	"revert across a pairing": {replicaCount: 2, entryCount: 5, firstLeader: 1, rules: []rule{ruleAnnouncePairing, ruleMarkBeforePairing}},
+	"trust across a pairing": {replicaCount: 2, entryCount: 7, firstLeader: 1, trustsDisk: true,
+		rules: []rule{ruleAnnouncePairing, ruleMarkBeforePairing, ruleVerifyAfterTrust}},
+}
+
+func TestStaleReplicaServesOnlyWithoutARule(t *testing.T) {
+	for name, scenario := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			checker.RequireViolation(t, model{scenario, nil}, "")
+			t.Run("cluster version 7", func(t *testing.T) {
+				checker.RequireViolation(t, model{scenario, rulesOfVersion8}, violationStaleService)
+			})
+			for _, removed := range scenario.rules {
+				t.Run(string(removed), func(t *testing.T) {
+					checker.RequireViolation(t, model{scenario, []rule{removed}}, violationStaleService)
+				})
+			}
+		})
+	}
+}
