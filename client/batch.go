@@ -20,7 +20,7 @@ type batch = writeback.Batch[*Request]
 
 func (n *inode) startSync(request *Request) {
 	if n.flush(); !n.log.WaitForSentFlush(request) {
-		n.complete(request, nil)
+		n.complete(request, request.err)
 	}
 }
 

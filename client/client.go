@@ -43,10 +43,12 @@ type Client struct {
 	replayFailureLog rate.Sometimes
 	runningCallCount atomic.Int32 // Calls whose run has not returned.
 
+	closeMutex sync.RWMutex // Taken before every other mutex.
+	isClosing  bool
+
 	// mutex is never held together with an inode's.
 	mutex            sync.Mutex
 	inodes           map[base.FileID]*inode
-	isClosing        bool
 	cancelledChanges []<-chan struct{} // Each is closed once its change of the namespace is answered. It is copied on write.
 
 	pendingIO pendingIO
@@ -157,10 +159,10 @@ func (c *Client) joinCluster(ctx context.Context, history *base.HistoryID) (err 
 // pending requests fail with fs.ErrClosed, and unsynced writes remain only in
 // the retention directory, if there is one.
 func (c *Client) Close(ctx context.Context) error {
-	c.mutex.Lock()
+	c.closeMutex.Lock()
 	wasClosing := c.isClosing
 	c.isClosing = true
-	c.mutex.Unlock()
+	c.closeMutex.Unlock()
 	if wasClosing {
 		return fs.ErrClosed
 	}

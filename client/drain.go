@@ -17,7 +17,7 @@ func (n *inode) startDrainingFile(request *Request, cause error) (isStarted bool
 	if isStarted = !n.isClientClosing; isStarted {
 		file := request.file
 		draining := n.addFile(file.name, OpenOptions{Owner: file.owner})
-		draining.isAnonymous, draining.isOnlyForReplay, draining.wasOpened = file.isAnonymous, file.isOnlyForReplay, file.wasOpened
+		draining.isOnlyForReplay, draining.wasOpened = file.isOnlyForReplay, file.wasOpened
 		draining.openCount, draining.isDraining = 0, true
 		draining.mustDetach, file.mustDetach = file.mustDetach, false
 		draining.deferredHandoff, file.deferredHandoff = file.deferredHandoff, nil

@@ -35,6 +35,11 @@ func (c *Client) replaceRevokedEpochs() {
 				delay = retry.Backoff(companion.MaxWait)
 			}
 		}
+		if session := c.sessions.GetEpoch().Server; session != revoked.Server {
+			for _, n := range c.listInodes() {
+				n.reopenUnattachedFiles(session)
+			}
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 	"golang.org/x/sync/semaphore"
@@ -14,6 +15,9 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
+
+// readerOwnerPrefix separates the open of an Owner with OpenOptions.ReadOnly from its attachment.
+const readerOwnerPrefix = "reader:"
 
 // File is an open file or image.
 //
@@ -64,7 +68,10 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*F
 	if err != nil {
 		return nil, newPathError("open", name, err)
 	}
-	file := c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options)
+	file, err := c.acquireFile(attributes, name, options)
+	if err != nil {
+		return nil, newPathError("open", name, err)
+	}
 	loggedIn := file.startLogins()
 	err = file.openAndAttach(ctx, attributes.Size, options)
 	if err == nil && options.RequireHandoff {
@@ -95,10 +102,20 @@ func (c *Client) findFile(ctx context.Context, name string, options OpenOptions)
 	return attributes, err
 }
 
+// acquireFile fails once Close has begun, because that would miss the File.
+func (c *Client) acquireFile(attributes nfsclient.Attributes, name string, options OpenOptions) (*File, error) {
+	c.closeMutex.RLock()
+	defer c.closeMutex.RUnlock()
+	if c.isClosing {
+		return nil, fs.ErrClosed
+	}
+	return c.acquireInode(attributes.File, attributes.Size).acquireFile(name, options), nil
+}
+
 // acquireFile returns the open File of the owner, or a new one. It consumes a reference to n.
 func (n *inode) acquireFile(name string, options OpenOptions) *File {
-	if options.ReadOnly {
-		options.Owner = ""
+	if options.ReadOnly && options.Owner != "" {
+		options.Owner = readerOwnerPrefix + options.Owner
 	}
 	n.mutex.Lock()
 	for _, file := range n.files {
@@ -118,8 +135,8 @@ func (n *inode) addFile(name string, options OpenOptions) *File {
 	file := &File{
 		inode:       n,
 		name:        name,
-		owner:       cmp.Or(options.Owner, rand.Text()),
-		isAnonymous: options.Owner == "",
+		owner:       cmp.Or(options.Owner, base.AnonymousOwnerPrefix+rand.Text()),
+		isAnonymous: options.Owner == "" || strings.HasPrefix(options.Owner, base.AnonymousOwnerPrefix),
 		isReadOnly:  options.ReadOnly,
 		closed:      make(chan struct{}),
 		openLock:    semaphore.NewWeighted(1),
@@ -150,9 +167,9 @@ func (f *File) checkAccess(request *Request) {
 	}
 }
 
-// detectBarring translates the status with which NFS operations refuse a revoked attachment.
+// detectBarring translates the status with which NFS operations refuse a revoked attachment or reader.
 func (f *File) detectBarring(err error) error {
-	if f.isImage() && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
+	if (f.isImage() || f.isReadOnly) && nfsclient.HasStatus(err, nfsv4.NFS4ERR_ACCESS) {
 		return companion.ERR_BARRED
 	}
 	return err
@@ -162,7 +179,7 @@ func (f *File) detectBarring(err error) error {
 // others uses a call, which does not stop their requests while no server answers. If that fails, openFile follows.
 func (n *inode) startOpen(request *Request) (prerequisite step, isStarted bool) {
 	file, session := request.file, n.epoch.Server
-	isNew := request.Operation == operationOpen && !file.isImage() && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
+	isNew := request.Operation == operationOpen && !file.isImage() && !file.hasGeneration && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
 	if !isNew || len(n.files) == 1 || file.mayWriteOrdinaryFile() || request.hasOpenFailed {
 		return (*inode).openFile, false
 	}
@@ -205,7 +222,7 @@ func (f *File) open() error {
 	n := f.inode
 	session := n.epoch.Server
 	n.mutex.Lock()
-	needsGeneration := f.mayWriteOrdinaryFile()
+	needsGeneration := f.mayWriteOrdinaryFile() || f.isReadOnly && f.hasGeneration
 	n.mutex.Unlock()
 	stateID, err := session.Open(n.client.lifetime, n.id, f.owner, f.isReadOnly)
 	var generation uint64

@@ -205,6 +205,9 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 		file.checkAccess(request)
 	}
 	switch {
+	case request.isFinished && request.err != nil && request.isMutation() && !file.isImage() && !n.log.IsMediated():
+		n.acknowledgeMutation(request) // Its retained part takes effect first.
+		return nil, true
 	case request.isFinished:
 		n.complete(request, request.err)
 		return nil, true

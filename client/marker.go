@@ -64,7 +64,7 @@ func (f *File) recordOpen() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	f.wasOpened = true
-	if !f.isAnonymous && !f.isClosed && f.lossError == nil && !f.isOwnerInLog() {
+	if !f.isAnonymous && !f.isReadOnly && !f.isClosed && f.lossError == nil && !f.isOwnerInLog() {
 		n.client.createSyncMarker(n.id, f.owner)
 	}
 }

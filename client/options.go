@@ -28,10 +28,10 @@ type OpenOptions struct {
 	// OpensByID opens the file with ExpectedID, whatever its name is now. It requires ReadOnly, because a rename revokes writers.
 	OpensByID bool
 	// ExpectedGeneration, if not nil, fails the Open with ErrOwnershipLost unless it is the File's Generation.
-	// It is for an ordinary file what Resume is for an image.
+	// It is for an ordinary file, and with ReadOnly, what Resume is for an attachment.
 	ExpectedGeneration *uint64
-	// ReadOnly opens without an attachment. It takes nothing, fences nobody and
-	// is never revoked. Writes fail with fs.ErrPermission.
+	// ReadOnly opens without an attachment. It takes nothing and fences nobody, and only
+	// a forced rollback or shrink of an image revokes it. Writes fail with fs.ErrPermission.
 	ReadOnly bool
 	// Observer, if not nil, takes part in the handoffs of the File. Unless ReadOnly is set, it needs cluster version 2.
 	Observer Observer
@@ -62,6 +62,8 @@ func (o OpenOptions) validate(id uint64) error {
 	switch {
 	case len(o.Owner) > companion.MAX_OWNER_LENGTH:
 		return fmt.Errorf("%w: Owner has %d bytes, limit is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH)
+	case o.ReadOnly && len(readerOwnerPrefix+o.Owner) > companion.MAX_OWNER_LENGTH:
+		return fmt.Errorf("%w: Owner has %d bytes, limit with ReadOnly is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH-len(readerOwnerPrefix))
 	case len(o.GuestID) > companion.MAX_NAME_LENGTH:
 		return fmt.Errorf("%w: GuestID has %d bytes, limit is %d", fs.ErrInvalid, len(o.GuestID), companion.MAX_NAME_LENGTH)
 	case o.ResumeWrites && (o.Owner == "" || o.ReadOnly):

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
@@ -19,7 +20,7 @@ func (c *Client) getUsage(ctx context.Context, id base.FileID, owner string) (co
 	switch {
 	case isAnonymous || c.config.IsOwnerLive == nil:
 		return usage, nil
-	case c.config.IsOwnerLive(ctx, uint64(id), owner):
+	case c.config.IsOwnerLive(ctx, uint64(id), strings.TrimPrefix(owner, readerOwnerPrefix)):
 		return companion.USAGE_LIVE, nil
 	}
 	usage, _ = c.getFileUsage(id, owner) // IsOwnerLive may have waited for an Open.

@@ -65,8 +65,8 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 		if err := n.retain(request.file, retention.Record{Range: sectors, Data: request.getData(sectors)}, extent); errors.Is(err, retention.ErrFull) {
 			return nil, false
 		} else if err != nil {
-			n.complete(request, err)
-			return nil, true
+			request.finish(err)
+			return n.startRequest(request)
 		}
 		request.remaining.Start, request.recordCount = sectors.End, request.recordCount+1
 	}

@@ -26,7 +26,7 @@ func (n *inode) mustSaveRetainedPart(request *Request) bool {
 func (n *inode) acknowledgeMutation(request *Request) {
 	switch {
 	case !request.file.isWriteThrough() || n.log.IsEmpty() || request.recordCount == 0:
-		n.complete(request, nil)
+		n.complete(request, request.err)
 	case n.log.IsFlushSent():
 		n.startSync(request)
 	default:

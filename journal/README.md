@@ -80,6 +80,7 @@
 | [slow-disks](decisions/slow-disks.md) | Naming, handing over from and evicting slow disks |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
 | [snapshot-gate](decisions/snapshot-gate.md) | Switching snapshots on: content ids, recovered layers, the cost of writes and deletions |
+| [users-of-an-image](decisions/users-of-an-image.md) | Remembering idle and silent users, and QEMU's disconnected nodes |
 | [space-across-replays](decisions/space-across-replays.md) | Keeping a write's space across a replay |
 | [standards-nfs-nbd](decisions/standards-nfs-nbd.md) | Reading the NFS and NBD code against the specifications |
 | [standards-storage](decisions/standards-storage.md) | The storage code against the texts that it assumes |

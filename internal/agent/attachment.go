@@ -155,6 +155,8 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
 		err = fmt.Errorf("socket %s is detached", socket.Path)
+	case socket != nil && socket.imageID != a.imageID && (a.record.ImageID == 0 || !request.connection.isAdopted):
+		err = socket.checkImage(a.imageID)
 	case a.record.ImageID == 0:
 		err = a.openFirstLocked(request)
 	case a.file.Load() == nil:
@@ -165,17 +167,14 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	}
 	if err != nil {
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
+		return err
 	}
-	return err
+	a.recordNodeLocked(request.connection, true)
+	return nil
 }
 
 // openFirstLocked records the attachment both before the servers know it and before the client does.
 func (a *attachment) openFirstLocked(request openRequest) error {
-	if socket := request.connection.socket; socket != nil {
-		if err := socket.checkImage(a.imageID); err != nil {
-			return err
-		}
-	}
 	a.record.History = new(a.table.cluster.HistoryID())
 	err := a.table.records.save(a.record)
 	if c := request.connection; err == nil && c.peer.isSystemQEMU {
@@ -306,8 +305,12 @@ func (a *attachment) watchPeer(ctx context.Context) {
 func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isClosed.Store(isOrderly && len(a.listConnections()) == 1)
-	a.removeConnectionLocked(removed, isOrderly && !a.isBarred.Load())
+	if isOrderly {
+		a.recordNodeLocked(removed, false)
+	}
+	isClosed := isOrderly && len(a.listNodeSockets()) == 0
+	a.isClosed.Store(isClosed && len(a.listConnections()) == 1)
+	a.removeConnectionLocked(removed, isClosed && !a.isBarred.Load())
 	if removed.socket != nil {
 		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
 	}
@@ -356,6 +359,7 @@ func (a *attachment) endLocked() {
 		a.logFailure("cannot remove a stop record", os.RemoveAll(t.records.getRuntimePath(stopFileKind, a.key)))
 	}
 	a.logFailure("cannot remove the record of a source", t.records.watches.remove(a.key.getStoreKey()))
+	a.logFailure("cannot remove the record of a QEMU's NBD nodes", t.records.nodes.remove(a.key.getStoreKey()))
 	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getRuntimePath(resendTableKind, a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getRuntimePath(orderMarkerKind, a.key)))
 	if activity := a.getActivity(); activity.Incarnation != 0 {

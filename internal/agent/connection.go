@@ -42,6 +42,8 @@ type connection struct {
 	overwrittenRanges []base.FileRange
 	// isAdopted means that the keeper has held this connection since the previous agent.
 	isAdopted bool
+	// nodeSocket is the client's end of an NBD connection of a system QEMU, or zero.
+	nodeSocket unixSocketID
 }
 
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.
@@ -137,6 +139,9 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	key, err := c.resolveName(ctx, name)
 	if err != nil {
 		return nil, err
+	}
+	if err := c.identifyNode(); err != nil {
+		c.server.logger.Warn("cannot identify the socket of a QEMU, so its disk will be unknown until it reconnects after a crash", "pid", c.peer.PID, "error", err)
 	}
 	options := newOpenOptions(c.peer, key.Tag)
 	options.RequireConsistentReads = !options.ReadOnly && !options.Guest && !options.Incoming

@@ -91,7 +91,7 @@ func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 
 func (g *mirrorGuard) hasSecondConnection() bool {
 	return slices.ContainsFunc(g.attachment.listPeerAttachments(), func(other *attachment) bool {
-		return other.imageID == g.attachment.imageID && !RoleReadOnly.isDeclaredBy(other.key.Tag) && other.hasOtherOpenConnection(g.connection)
+		return other.imageID == g.attachment.imageID && other.hasOtherNode(g.connection)
 	})
 }
 

@@ -96,6 +96,7 @@ type attachmentRecords struct {
 	store[attachmentRecord]
 	staleClients     store[staleClientRecord]
 	watches          store[watchRecord] // In memory, since a migration's downtime includes it.
+	nodes            store[nodeRecord]
 	runtimeDirectory string
 }
 
@@ -104,6 +105,7 @@ func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentReco
 		store:            store[attachmentRecord]{filepath.Join(dataDirectory, "attachments")},
 		staleClients:     store[staleClientRecord]{filepath.Join(dataDirectory, "stale-clients")},
 		watches:          store[watchRecord]{filepath.Join(runtimeDirectory, "sources")},
+		nodes:            store[nodeRecord]{filepath.Join(runtimeDirectory, "nodes")},
 		runtimeDirectory: runtimeDirectory,
 	}
 }

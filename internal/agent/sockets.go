@@ -72,9 +72,14 @@ func (t *socketTable) attach(ctx context.Context, socket Socket) (path string, e
 	defer removePending()
 	hasDefaultPath := socket.Path == ""
 	err = t.directory.resolvePath(&socket)
-	if err == nil {
-		err = t.createSocket(ctx, socket)
+	if err != nil {
+		return "", err
 	}
+	imageID, err := t.server.attachments.cluster.LookUpID(ctx, socket.Image)
+	if err != nil {
+		return "", cmp.Or(context.Cause(ctx), explainMissingImage(socket.Image, err))
+	}
+	err = t.createSocket(ctx, socket, imageID)
 	if err != nil || !hasDefaultPath {
 		return socket.Path, err
 	}
@@ -89,11 +94,11 @@ func (t *socketTable) attach(ctx context.Context, socket Socket) (path string, e
 		switch {
 		case err != nil:
 			return "", err
-		case slices.Contains(stalePaths, socket.Path):
+		case slices.Contains(stalePaths, socket.Path), t.server.attachments.hasUserOfOtherImage(socket.Path, imageID):
 		case generation == firstGeneration:
 			return socket.Path, nil
 		default:
-			return socket.Path, t.createSocket(ctx, socket)
+			return socket.Path, t.createSocket(ctx, socket, imageID)
 		}
 	}
 }
@@ -112,14 +117,9 @@ func (t *socketTable) addPending(ctx context.Context, socket Socket) (_ context.
 }
 
 // createSocket creates socket, or replaces it if it differs.
-func (t *socketTable) createSocket(ctx context.Context, socket Socket) (err error) {
-	record := socketRecord{Socket: socket}
+func (t *socketTable) createSocket(ctx context.Context, socket Socket, imageID uint64) (err error) {
+	record := socketRecord{Socket: socket, ImageID: imageID}
 	record.BootID, _ = getBootID()
-	record.ImageID, err = t.server.attachments.cluster.LookUpID(ctx, socket.Image)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), explainMissingImage(socket.Image, err))
-	}
-
 	err = t.lockForAttach(socket.Path)
 	if err != nil {
 		return err
@@ -162,6 +162,13 @@ func (t *attachmentTable) findRunningAttachment(socketPath string) *attachment {
 		}
 	}
 	return nil
+}
+
+// hasUserOfOtherImage reports whether a running process has an attachment at socketPath to an earlier image of its name.
+func (t *attachmentTable) hasUserOfOtherImage(socketPath string, imageID uint64) bool {
+	return slices.ContainsFunc(t.listAttachments(), func(a *attachment) bool {
+		return a.key.SocketPath == socketPath && a.imageID != imageID && !a.key.Peer.hasExited()
+	})
 }
 
 func (r socketRecord) hasDomainExited() bool {

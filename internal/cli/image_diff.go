@@ -223,6 +223,9 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 		return fmt.Errorf("the stream starts from another snapshot named %q: its content id is %s, and that of image %q is %s; export from a snapshot that both have, or pass --trust-base if the two are equal",
 			d.stream.FromSnapshot, d.stream.FromID, d.name, olderID)
 	}
+	if err := d.renameToOwnName(ctx); err != nil {
+		return err
+	}
 	image, err := connection.Open(ctx, d.name, client.OpenOptions{Exclusive: true, RequireWritable: true})
 	if err != nil {
 		return err
@@ -290,10 +293,15 @@ func (d diffImport) createSnapshot(ctx context.Context, writer base.AttachmentID
 	return nil
 }
 
-// releaseImage renames the image to its own name, which ends its assignment to the administrator.
-// That fails if a guest has opened it since, and then the guest's host has it.
+// renameToOwnName fails if the image is in use, and otherwise ends its assignment to the administrator.
+func (d diffImport) renameToOwnName(ctx context.Context) error {
+	_, err := admin.RenameImage.Call(ctx, d.client, admin.RenameImageRequest{Name: d.name, NewName: d.name})
+	return err
+}
+
+// releaseImage has no effect if a guest has opened the image since, and then the guest's host has it.
 func (d diffImport) releaseImage(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = admin.RenameImage.Call(ctx, d.client, admin.RenameImageRequest{Name: d.name, NewName: d.name})
+	_ = d.renameToOwnName(ctx)
 }

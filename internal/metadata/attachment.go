@@ -43,6 +43,8 @@ type Attachment struct {
 	IsRevokedByWrite bool `since:"7"`
 	// Tables is the state of the image format's tables that its user has loaded last.
 	Tables TableState `since:"7"`
+	// IsOpenLost means that its client was deleted with the image open, and its user is not known to have ended.
+	IsOpenLost bool `since:"8"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.
@@ -93,15 +95,22 @@ func (s *State) FindAttachmentClient(attachment Attachment) (Client, bool) {
 	return s.findOwnerClient(attachment.Instance)
 }
 
-// CheckNotRevoked fails with ErrOwnershipLost for an open or lock stateid of a revoked attachment.
+// CheckNotRevoked fails with ErrOwnershipLost for an open or lock stateid of a revoked
+// attachment or reader, and of an attachment that another process has resumed.
 func (s *State) CheckNotRevoked(client Client, info StateInfo) error {
 	if info.Kind == KindLayout { // All of a client's opens share it.
 		return nil
 	}
 	attachment, _ := s.attachments.Get(info.File, info.Attachment)
+	open, _ := s.opens.Get(info.File, info.Current.Number)
+	if open.IsRevoked {
+		return fmt.Errorf("%w: the operator has rolled back or shrunk file %d", ErrOwnershipLost, info.File)
+	}
+	if err := attachment.CheckRetentionID(client); err != nil {
+		return err
+	}
 	if info.Attachment == 0 && !client.Stock && info.Access&ShareWrite != 0 {
 		// Release 0.2.0 continues to read through an open whose AttachImage has failed.
-		open, _ := s.opens.Get(info.File, info.Current.Number)
 		attachment, _ = s.findOwnedAttachment(info.File, client.Host, open.Owner)
 	}
 	if attachment.Role != RoleRevoked {
@@ -150,7 +159,7 @@ func (s *State) bindAttachment(attachment Attachment, client base.ClientID, open
 	if s.IsSourceRestart(attachment, client) {
 		s.recordSourceRestart(attachment)
 	}
-	attachment.Client, attachment.RetentionID = client, opener.RetentionID
+	attachment.Client, attachment.RetentionID, attachment.IsOpenLost = client, opener.RetentionID, false
 	s.storeAttachment(attachment)
 	s.attachedClients.Set(client, attachment.ID, attachment.File)
 	if openID.Number != 0 {
@@ -254,6 +263,7 @@ func (s *State) detachFromLostClient(attachment Attachment, client Client) {
 	if s.hasRoles() {
 		attachment.Instance = client.getOwnerID()
 	}
+	attachment.IsOpenLost = s.outlivesClient(client)
 	s.claimLostAttachment(attachment, client)
 	s.detach(attachment)
 }
@@ -283,20 +293,6 @@ func (s *State) deleteAttachment(attachment Attachment) {
 
 func newRevokedError(image Image) error {
 	return fmt.Errorf("%w: image %q belongs to a newer attachment on host %q", ErrOwnershipLost, image.Name, image.Host)
-}
-
-// checkDetached fails if file is an image that is in use. Cluster version 1 overlooks a detached holder.
-func (s *State) checkDetached(file File) error {
-	if s.hasRoles() {
-		ownership := s.GetOwnership(file.ID)
-		return ownership.CheckUnused()
-	}
-	for _, attachment := range s.attachments.Scan(file.ID) {
-		if attachment.Client != 0 && !attachment.Barred {
-			return fmt.Errorf("image %q is %w: attached on host %q", file.Image.Name, ErrInUse, attachment.Host)
-		}
-	}
-	return nil
 }
 
 // findClientAttachment returns the newest attachment of client on an image, or

@@ -112,6 +112,12 @@ func (c *checker) checkClients() {
 			c.checkReferences("pending write", row.Value.Request.Session.Client(), row.Group)
 		}
 	}
+	for row := range c.lostOpens.All() {
+		indexed, _ := c.lostOpensByHost.Get(row.Value.Instance.getHost(), row.Key)
+		if _, found := c.files.Get(row.Group); !found || indexed != row.Group || c.lostOpens.Len() != c.lostOpensByHost.Len() {
+			c.report("lost open %d of file %d has no file, or does not match its index", row.Key, row.Group)
+		}
+	}
 	for row := range c.attachedClients.All() {
 		c.checkReferences("attachment", row.Group, row.Value)
 	}

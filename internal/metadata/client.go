@@ -217,6 +217,7 @@ func (s *State) deleteClient(id base.ClientID, cause string) {
 		return
 	}
 	s.fenceClient(id, cause)
+	s.recordLostOpens(client)
 	for _, session := range s.sessions.Values(id) {
 		s.recordExpiredSession(client, session.ID)
 		s.deleteSession(session.ID)

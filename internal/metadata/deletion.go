@@ -14,6 +14,7 @@ func (s *State) deleteIfUnreferenced(id base.FileID) {
 		s.deleteAttachment(attachment)
 	}
 	s.evictedOwners.DeleteGroup(id)
+	s.deleteLostOpens(id)
 	s.ioCounters.Delete(id)
 	s.fileLoads.Delete(id)
 	for _, owner := range s.claims.Keys(id) {

@@ -58,7 +58,7 @@ type File struct {
 	Tail      Tail `since:"3"`
 	// IsTruncating means that the bytes beyond Size await FinishTruncation.
 	IsTruncating bool `since:"3"`
-	// Generation counts the revocations of an ordinary file's writers.
+	// Generation counts the revocations of an ordinary file's writers or, from cluster version 8, of an image's readers.
 	Generation uint64 `since:"4"`
 	Naming     Naming `since:"5"`
 	// HasHashedSerial selects the serial number of the file as a disk. Files of earlier versions keep the one that their guests know.
@@ -176,9 +176,12 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	if err := cmp.Or(file.checkNotSnapshot(), s.checkImageGrowth(file, c), s.checkAttributeChange(file, c.Attributes)); err != nil {
 		return file, err
 	}
+	if err := s.checkNoUncommittedAppend(file, c); err != nil {
+		return file, err
+	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {
 		if *size < file.Size {
-			if err := checkUnlayered(file, "shrunk"); err != nil {
+			if err := cmp.Or(checkUnlayered(file, "shrunk"), s.checkNoOtherReader(file, c.Client)); err != nil {
 				return file, err
 			}
 			if err := s.truncate(c.Requester, c.File, *size); err != nil {

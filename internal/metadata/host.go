@@ -101,6 +101,7 @@ func (c RemoveHost) apply(s *State) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
+	s.limitLostOpens(c.Name, 0)
 	host.Removed, host.InitiatorOwner = true, ""
 	host.SecretGeneration++
 	s.hosts.Set(c.Name, host)

@@ -146,7 +146,7 @@ func (c ResizeImage) apply(s *State) (File, error) {
 		if c.Size%base.BlockSize != 0 {
 			return file, fmt.Errorf("%w: reduced size %d is not a multiple of %d", ErrInvalid, c.Size, base.BlockSize)
 		}
-		if err := s.CheckNotInUse(file); err != nil && !c.Force {
+		if err := s.checkDataUnused(file); err != nil && !c.Force {
 			return file, err
 		}
 		if !c.AllowShrink {
@@ -194,29 +194,6 @@ func (s *State) checkImageGrowth(file File, c SetAttributes) error {
 		}
 	}
 	return ownership.CheckPin(s.getClientHost(c.Client))
-}
-
-// CheckNotInUse fails with ErrInUse, naming the host, if file is attached or open.
-func (s *State) CheckNotInUse(file File) error {
-	if err := s.checkDetached(file); err != nil {
-		return err
-	}
-	if row, found := s.opens.Ceiling(file.ID, 0); found {
-		client, _ := s.clients.Get(row.Value.Client)
-		return fmt.Errorf("file is %w: open on host %q", ErrInUse, client.Host)
-	}
-	return nil
-}
-
-// CheckNoReaders fails with ErrInUse, naming the host, if a fencefs client has an image open only for
-// reading. Such a guest has no attachment, but depends on the image and on its name all the same.
-func (s *State) CheckNoReaders(file File) error {
-	for _, open := range s.opens.Scan(file.ID) {
-		if client, _ := s.clients.Get(open.Client); file.IsImage && !client.Stock && open.Access == ShareRead && open.Attachment == 0 {
-			return fmt.Errorf("image %q is %w: open for reading on host %q", file.Image.Name, ErrInUse, client.Host)
-		}
-	}
-	return nil
 }
 
 // PinImage pins an image to its current host, or unpins it. Pinning fails with ErrInUse while a member is elsewhere.

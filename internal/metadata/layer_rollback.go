@@ -34,7 +34,7 @@ func (s *State) CheckRollback(command BeginRollback) error {
 		return err
 	}
 	image, _ := s.files.Get(snapshot.ImageID)
-	if err := s.CheckNotInUse(image); err != nil && !command.Force {
+	if err := s.checkDataUnused(image); err != nil && !command.Force {
 		return err
 	}
 	return cmp.Or(s.checkAvailable(image), s.checkHandleUnitsReady(image), s.checkLayersAtRest(image.ID))

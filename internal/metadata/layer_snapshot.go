@@ -280,7 +280,7 @@ func (s *State) getUnusedSnapshot(id base.FileID, force bool) (Snapshot, error) 
 	if err != nil || force {
 		return snapshot, err
 	}
-	if err := s.CheckNotInUse(snapshot.File); err != nil {
+	if err := s.checkDataUnused(snapshot.File); err != nil {
 		return snapshot, fmt.Errorf("snapshot %q: %w", snapshot.Image.Name, err)
 	}
 	return snapshot, nil

@@ -109,7 +109,7 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 		file.LinkCount = 0
 	}
 	if file.LinkCount == 0 && !c.Force {
-		if err := s.checkNameUnused(file); err != nil {
+		if err := s.checkNameUnused(c.Directory, file); err != nil {
 			return ChangeInfo{}, err
 		}
 	}
@@ -120,14 +120,6 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 	}
 	s.deleteIfUnreferenced(file.ID)
 	return s.removeEntry(c.Directory, c.Name, file), nil
-}
-
-// checkNameUnused fails with ErrInUse if a guest depends on the name of file.
-func (s *State) checkNameUnused(file File) error {
-	if err := s.checkDetached(file); err != nil || s.GetClusterVersion() < base.ClusterVersion3 {
-		return err
-	}
-	return s.CheckNoReaders(file)
 }
 
 // Rename moves a name, replacing a compatible target (RFC 8881 §18.26).
@@ -186,11 +178,11 @@ func (c Rename) moveEntry(s *State) error {
 	if file.Type == TypeDirectory {
 		file.Parent = c.TargetDirectory
 	}
+	// A guest reconnects by name, and could otherwise reach another image.
+	if err := s.checkNameUnused(c.SourceDirectory, file); err != nil && !c.Force {
+		return err
+	}
 	if file.IsImage {
-		// A guest reconnects by name, and could otherwise reach another image.
-		if err := s.checkNameUnused(file); err != nil && !c.Force {
-			return err
-		}
 		if err := s.checkImagePath(c.TargetDirectory, c.TargetName); err != nil {
 			return err
 		}

@@ -68,7 +68,7 @@ func TestRenameMovesDirectoryOverEmptyOne(t *testing.T) {
 func TestFileLivesUntilLastLinkAndOpenAreGone(t *testing.T) {
 	f := newFixture(t, 1)
 	client, file := f.connectNative("host0"), f.createSharedFile("first")
-	open := mustApply(f, OpenFile{Client: client.ID, File: file, Access: ShareBoth}).StateID
+	open := mustApply(f, OpenFile{Client: client.ID, File: file, Owner: base.AnonymousOwnerPrefix, Access: ShareBoth}).StateID
 	mustApply(f, Link{file, RootID, "second"})
 	mustApply(f, Rename{RootID, "first", RootID, "second", false, false, false}) // Two links of one file: no effect.
 	mustApply(f, Remove{Directory: RootID, Name: "first"})

@@ -124,6 +124,8 @@ var commandTypes = [...]commandType{
 	121: describe[RecordDisks]().since(base.ClusterVersion2),
 	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
 
+	123: describe[ForgetLostOpen]().since(base.ClusterVersion8).with(TraitWakesNobody),
+
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 
 	150: describe[ConvertUnit]().since(base.ClusterVersion7),

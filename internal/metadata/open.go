@@ -35,6 +35,8 @@ type Open struct {
 	IsDirect bool `since:"4"`
 	// Appends is set once the client's own request has grown the file during this open.
 	Appends *Appends `since:"4"`
+	// IsRevoked means that the open only reads an image, whose data the operator has discarded since.
+	IsRevoked bool `since:"8"`
 }
 
 // ListOpens returns the opens of a file, oldest first.
@@ -118,6 +120,7 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 	open.IsDirect = open.IsDirect || s.mixesCacheModes(open, c)
 	open.IsBuffered = open.IsBuffered || c.IsBuffered
 	result.StateID = s.advanceOpen(open)
+	s.replaceLostOpen(open)
 	return result, cmp.Or(checkOwnerLength(c.Owner), s.mediateBufferedWrites(c.Client, open.File))
 }
 

@@ -70,6 +70,9 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 	if err := existing.CheckRetentionID(client); err != nil && c.IsRebind {
 		return ownership, Attachment{}, err
 	}
+	if err := s.checkNotBoundElsewhere(existing, c.Client); err != nil {
+		return ownership, Attachment{}, err
+	}
 	opener := ownership.findAttachment(existing.ID)
 	opener.Instance = client.getOwnerID()
 	if opener.Role != RoleCandidate || c.MustResume {
@@ -92,6 +95,20 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 		err = s.checkSettled(c.File, base.WholeFile())
 	}
 	return ownership, *opener, err
+}
+
+// checkNotBoundElsewhere returns a *ConflictError for the layouts with which another process could
+// still use attachment. Once it has returned them, its writes are saved, and its next request fails.
+func (s *State) checkNotBoundElsewhere(attachment Attachment, opener base.ClientID) error {
+	if attachment.Client == opener || s.GetClusterVersion() < base.ClusterVersion8 {
+		return nil
+	}
+	return s.checkConflicts(attachment.File, func(layout Layout) (base.FileRange, base.IOMode) {
+		if layout.Client != attachment.Client {
+			return base.FileRange{}, base.IOModeAny
+		}
+		return base.WholeFile(), base.IOModeAny
+	})
 }
 
 // dropUnfenced removes from answers the silent members whose host has a live key again.
@@ -157,7 +174,7 @@ func (c ReleaseAttachment) apply(s *State) (None, error) {
 	}
 	ownership.release(c.Attachment)
 	if member.Client == 0 && s.GetClusterVersion() >= base.ClusterVersion4 {
-		member.Instance = "" // Its user is known to have ended, until it opens the image again.
+		member.Instance, member.IsOpenLost = "", false // Its user is known to have ended, until it opens the image again.
 	}
 	s.storeOwnership(c.File, ownership)
 	return None{}, s.checkNoWriteLayouts(c.File, func(layout Layout) bool { return layout.Attachment == c.Attachment })
@@ -218,7 +235,9 @@ func (s *State) checkNoLiveLayouts(id base.FileID) error {
 func (s *State) revokeAllAttachments(file base.FileID, cause RevocationCause) {
 	if cause != CauseForce { // Every other cause changes the data.
 		s.resetContent(file, cause)
+		s.revokeReaders(file)
 	}
+	s.deleteLostOpens(file)
 	if ownership := s.GetOwnership(file); len(ownership.Attachments) > 0 || ownership.HasHandoff || s.hasStockRecovery() && s.claims.HasGroup(file) {
 		ownership.revokeAll(cause)
 		s.storeOwnership(file, ownership)

@@ -131,6 +131,9 @@ type State struct {
 	adminRequests    table.Map[string, uint64] // AdminRequest.Digest by key.
 	adminRequestKeys table.Map[uint64, string] // In the order of their recording.
 
+	lostOpens       table.Grouped[base.FileID, StateNumber, LostOpen]
+	lostOpensByHost table.Grouped[string, StateNumber, base.FileID]
+
 	tallies tallies
 
 	// Valid during Apply only.
@@ -203,6 +206,8 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.fileLoads),
 		table.OfMap(&s.adminRequests),
 		table.OfMap(&s.adminRequestKeys),
+		table.OfGrouped(&s.lostOpens),
+		table.OfGrouped(&s.lostOpensByHost),
 	})
 }
 

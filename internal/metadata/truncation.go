@@ -33,6 +33,20 @@ func (s *State) truncate(requester Requester, id base.FileID, size uint64) error
 	return nil
 }
 
+// checkNoUncommittedAppend returns a *ConflictError for the layouts under which another native client may have
+// written past the size of an ordinary file. A cancelled or failed append must not take effect after c sets the size.
+func (s *State) checkNoUncommittedAppend(file File, c SetAttributes) error {
+	if c.Attributes.Size == nil || *c.Attributes.Size < file.Size || file.IsImage || s.GetClusterVersion() < base.ClusterVersion8 {
+		return nil
+	}
+	return s.checkConflicts(file.ID, func(layout Layout) (base.FileRange, base.IOMode) {
+		if holder, _ := s.clients.Get(layout.Client); holder.Stock || layout.Client == c.Client {
+			return base.FileRange{}, base.IOModeAny
+		}
+		return AlignToBlocks(rangeFrom(base.FileOffset(file.Size))), base.IOModeReadWrite
+	})
+}
+
 // getBlockRemainder returns the range from size to the end of its block.
 func getBlockRemainder(size uint64) base.FileRange {
 	return base.FileRange{Start: base.FileOffset(size), End: AlignToBlocks(base.FileRange{End: base.FileOffset(size)}).End}

@@ -9,6 +9,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // Role is what the holder of a certificate may do.
@@ -29,7 +31,7 @@ type Identity struct {
 }
 
 // AdminIdentity is the subject of the administrator's certificate.
-var AdminIdentity = Identity{"admin", RoleAdmin}
+var AdminIdentity = Identity{base.AdminHost, RoleAdmin}
 
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 

@@ -359,7 +359,7 @@ func TestAttachmentEndsWithItsProcess(t *testing.T) {
 func TestProcessCannotReconnectToAnotherImageOfTheSameName(t *testing.T) {
 	cluster, agent, _ := startAttachedCluster(t)
 	agent.Kill()
-	testcluster.WaitUntil(t, "the image can be deleted", func() bool { return tryDelete(cluster) })
+	cluster.RunCLI("image", "delete", imageName, "--force")
 	cluster.StartNode(agent)
 	requireRefusal(t, agent, "does not exist")
 	cluster.CreateImage(imageName, config.GiB)

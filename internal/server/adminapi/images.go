@@ -49,7 +49,7 @@ func (l leader) retryWhileInUse(ctx context.Context, file base.FileID, change fu
 		if !errors.Is(err, metadata.ErrInUse) {
 			return err
 		}
-		l.ReleaseEndedMembers(ctx, file)
+		l.ReleaseEndedUsers(ctx, file)
 		// A member outlives its client, so expiring that would only harm its host.
 		hasMember := len(l.GetOwnership(file).ListAttachments(metadata.Role.IsMember)) > 0
 		hasExpired := !hasMember && l.ExpireLapsedHolders(file, l.mayExpireOpen)
@@ -59,10 +59,10 @@ func (l leader) retryWhileInUse(ctx context.Context, file base.FileID, change fu
 	}
 }
 
-// mayExpireOpen is false for the reader of an agent, whose guest outlasts a restart of that agent.
+// mayExpireOpen selects the administrator's commands and the readers on Linux mounts. Any other open may be a guest's, which outlasts an outage.
 func (l leader) mayExpireOpen(open metadata.Open) bool {
 	client, _ := l.GetClient(open.Client)
-	return open.Access != metadata.ShareRead || client.Stock || client.Host == pki.AdminIdentity.Name
+	return client.Stock && open.Access == metadata.ShareRead || client.Host == pki.AdminIdentity.Name
 }
 
 // changeUnusedImage makes a change that would end a guest of the named image. With force it ends that guest.
@@ -70,7 +70,8 @@ func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, 
 	file, _ := l.lookupImage(name)
 	err := l.retryWhileInUse(ctx, file.ID, func() error {
 		err := l.checkNotInUse(name)
-		if err != nil && force {
+		// Until cluster version 8, the writer of a shared image is unknown once its client has expired.
+		if isShared := file.ID != 0 && !file.IsImage; force && (err != nil || isShared) {
 			err = l.revokeAttachments(ctx, file)
 		}
 		if err != nil {
@@ -80,6 +81,19 @@ func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, 
 	})
 	if errors.Is(err, metadata.ErrInUse) && !force {
 		return fmt.Errorf("%w; stop its guest first, or pass --force", err)
+	}
+	return err
+}
+
+// checkForcedCommand precedes the revocation for command, so that a refused one ends no guest.
+// It applies command to a copy of the state, and ignores what command would only wait for.
+func checkForcedCommand[R any](l leader, force bool, command metadata.Command[R]) error {
+	if !force {
+		return nil
+	}
+	_, err := metadata.Execute(l.Clone(), metadata.Header{}, command)
+	if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict || metadata.IsTemporary(err) {
+		return nil
 	}
 	return err
 }
@@ -117,20 +131,17 @@ func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageReques
 	if _, err := l.lookupImage(request.Name); err != nil {
 		return err
 	}
-	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error {
-		return coordinator.ProposeEffect(ctx, l.Coordinator, metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force})
-	})
+	command := metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force}
+	if err := checkForcedCommand(l, request.Force, command); err != nil {
+		return err
+	}
+	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error { return coordinator.ProposeEffect(ctx, l.Coordinator, command) })
 }
 
-// checkNotInUse fails if name is an image with a member, a writable attachment or a reader, or a shared one that is open.
+// checkNotInUse succeeds if name does not exist.
 func (l leader) checkNotInUse(name string) (err error) {
 	l.View(func(state *metadata.State) {
-		switch file, lookupError := state.Lookup(metadata.RootID, name); {
-		case lookupError != nil:
-		case file.IsImage:
-			ownership := state.GetOwnership(file.ID)
-			err = cmp.Or(ownership.CheckUnused(), state.CheckNoReaders(file))
-		default:
+		if file, lookupError := state.Lookup(metadata.RootID, name); lookupError == nil {
 			err = state.CheckNotInUse(file)
 		}
 	})
@@ -159,7 +170,7 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	}
 	if request.SizeBytes >= file.Size || request.SizeBytes%base.BlockSize != 0 {
 		err = resize()
-	} else if err = l.checkShrink(ctx, file, request); err == nil {
+	} else if err = cmp.Or(l.checkShrink(ctx, file, request), checkForcedCommand(l, force, command)); err == nil {
 		err = l.changeUnusedImage(ctx, request.Name, force, resize)
 	}
 	l.ReportChange(file.ID)
@@ -188,8 +199,17 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if _, err := l.lookupImage(request.NewName); err == nil && !request.Overwrite && request.NewName != request.Name {
 		return explainExistingImage(metadata.ErrExists, request.NewName)
 	}
+	force := request.Force && request.NewName != request.Name
+	command := metadata.Rename{
+		SourceDirectory: metadata.RootID, SourceName: request.Name,
+		TargetDirectory: metadata.RootID, TargetName: request.NewName,
+		NoReplace: !request.Overwrite, Force: force, InheritsSettings: true,
+	}
+	if err := checkForcedCommand(l, force, command); err != nil {
+		return explainExistingImage(err, request.NewName)
+	}
 	// A guest reconnects to its image by name.
-	err = l.changeUnusedImage(ctx, request.Name, request.Force && request.NewName != request.Name, func() error { return nil })
+	err = l.changeUnusedImage(ctx, request.Name, force, func() error { return nil })
 	if err != nil {
 		return err
 	}
@@ -199,12 +219,8 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 			return err
 		}
 	}
-	return l.changeUnusedImage(ctx, request.NewName, request.Force, func() error {
-		return explainExistingImage(coordinator.ProposeEffect(ctx, l.Coordinator, metadata.Rename{
-			SourceDirectory: metadata.RootID, SourceName: request.Name,
-			TargetDirectory: metadata.RootID, TargetName: request.NewName,
-			NoReplace: !request.Overwrite, Force: request.Force, InheritsSettings: true,
-		}), request.NewName)
+	return l.changeUnusedImage(ctx, request.NewName, force, func() error {
+		return explainExistingImage(coordinator.ProposeEffect(ctx, l.Coordinator, command), request.NewName)
 	})
 }
 

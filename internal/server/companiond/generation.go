@@ -10,11 +10,17 @@ import (
 
 func (s *service) CompanionV1GetGeneration(_ context.Context, arguments *companion.AttachArguments) (*companion.GenerationResult, error) {
 	result, id := &companion.GenerationResult{}, base.FileID(arguments.File)
+	isOfReaders := len(arguments.Owner) == 0
 	result.Status = s.serve(arguments.Client, func(c caller) error {
 		c.View(func(state *metadata.State) {
 			file, _ := state.GetFile(id)
-			result.Generation = file.Generation
+			if file.IsImage == isOfReaders {
+				result.Generation = file.Generation
+			}
 		})
+		if isOfReaders {
+			return nil
+		}
 		_, err := c.findOpenForWriting(id, string(arguments.Owner)) // It proves that no generation has started since the OPEN.
 		return err
 	})

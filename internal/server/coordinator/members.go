@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -192,20 +193,27 @@ func (c *Coordinator) queryMember(ctx context.Context, member metadata.Attachmen
 	return memberUndecided, nil
 }
 
-// ReleaseEndedMembers asks once about each member of an image, and releases those that have ended. It fences no host.
-func (c *Coordinator) ReleaseEndedMembers(ctx context.Context, file base.FileID) {
+// ListUsers returns the users of a file.
+func (c *Coordinator) ListUsers(file base.FileID) (users []metadata.User) {
+	c.View(func(state *metadata.State) { users = state.ListUsers(file) })
+	return users
+}
+
+// ReleaseEndedUsers asks once about each detached user of a file, and releases those that have ended. It fences no host.
+func (c *Coordinator) ReleaseEndedUsers(ctx context.Context, file base.FileID) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	for _, member := range c.GetOwnership(file).ListAttachments(metadata.Role.IsMember) {
-		var client metadata.Client
-		c.View(func(state *metadata.State) { client, _ = state.FindAttachmentClient(member) })
-		if member.Client != 0 || client.ID == 0 {
+	for _, user := range c.ListUsers(file) {
+		if !user.IsDetached() || user.Client.ID == 0 {
 			continue
 		}
-		// After a failure the member stays, and the caller's command reports it.
-		usage, _ := c.config.Recaller.QueryUsage(ctx, client.ID, file, member.Owner)
-		if usage == UsageEnded {
-			_, _ = ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: member.ID})
+		// After a failure the user stays, and the caller's command reports it.
+		switch usage, _ := c.config.Recaller.QueryUsage(ctx, user.Client.ID, file, user.Owner); {
+		case usage != UsageEnded:
+		case user.LostOpen != 0:
+			_, _ = metastore.Propose(c.Leader, metadata.ForgetLostOpen{File: file, Number: user.LostOpen})
+		default:
+			_, _ = ProposeExclusive(ctx, c, "release", file, metadata.ReleaseAttachment{File: file, Attachment: user.Attachment.ID})
 		}
 	}
 }

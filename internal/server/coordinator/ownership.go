@@ -41,7 +41,7 @@ func (c *Coordinator) RunWithAnswers(ctx context.Context, file base.FileID, atte
 // It queues as the server's own work, which no recall cancels. The opener's client
 // may itself hold the conflicting layout, and returns it while this call waits.
 func (c *Coordinator) OpenAttachment(ctx context.Context, command metadata.OpenAttachment) (attachment metadata.Attachment, err error) {
-	if command.MustResume { // It ends nothing that a layout or the server's I/O depends on.
+	if command.MustResume && !c.isBoundElsewhere(command) { // It ends nothing that a layout or the server's I/O depends on.
 		return metastore.Propose(c.Leader, command)
 	}
 	a := c.newAccess(Requester{}, accessModify, "open", command.File, base.WholeFile())
@@ -59,6 +59,13 @@ func (c *Coordinator) OpenAttachment(ctx context.Context, command metadata.OpenA
 		err = c.runAfterReplay(ctx, a, run)
 	}
 	return attachment, err
+}
+
+// isBoundElsewhere reports whether command would displace another process.
+func (c *Coordinator) isBoundElsewhere(command metadata.OpenAttachment) bool {
+	client, _ := c.GetClient(command.Client)
+	current := c.FindAttachment(client, command.File, command.Owner).Client
+	return current != 0 && current != command.Client
 }
 
 // takeForCandidate takes the image of a blocked access, unless one of its members is live.

@@ -7,23 +7,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/metadata"
 )
 
 // errGuestFound ends the queries of AskForGuest.
 var errGuestFound = errors.New("a host runs the guest")
 
 // AskForGuest reports whether a live process of a guest has a shared file open. Such a
-// file has no members, so it asks each host that has an open. It fences no silent one.
+// file has no members, so it asks each host that has a user. It fences no silent one.
 func (c *Coordinator) AskForGuest(ctx context.Context, file base.FileID, guestID string) (isLive bool, err error) {
 	clients := map[base.ClientID]bool{}
-	c.View(func(state *metadata.State) {
-		for _, open := range state.ListOpens(file) {
-			if client, err := state.GetClient(open.Client); err == nil && !client.Stock && guestID != "" {
-				clients[client.ID] = true
-			}
+	for _, user := range c.ListUsers(file) {
+		if user.Client.ID != 0 && !user.Client.Stock && guestID != "" {
+			clients[user.Client.ID] = true
 		}
-	})
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.MaxWait, ErrDelay)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

@@ -101,9 +101,9 @@ func listSourceIDs(state *metadata.State, file base.FileID, evidence base.ImageE
 			addSource(client, member.Owner)
 		}
 	}
-	for _, open := range state.ListOpens(file) {
-		if client, _ := state.GetClient(open.Client); evidence.IsShared {
-			addSource(client, open.Owner)
+	for _, user := range state.ListUsers(file) {
+		if evidence.IsShared {
+			addSource(user.Client, user.Owner)
 		}
 	}
 	return ids
@@ -116,7 +116,7 @@ func (c *Coordinator) queryActivity(ctx context.Context, file base.FileID, id ba
 	var isAttached bool
 	c.View(func(state *metadata.State) {
 		client, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: id.Host, Owner: id.Instance})
-		isAttached = slices.ContainsFunc(state.ListOpens(file), func(open metadata.Open) bool { return open.Client == client.ID && open.Owner == id.Owner }) ||
+		isAttached = slices.ContainsFunc(state.ListUsers(file), func(user metadata.User) bool { return user.Client.ID == client.ID && user.Owner == id.Owner }) ||
 			slices.ContainsFunc(state.GetOwnership(file).Attachments, func(other metadata.Attachment) bool { return other.Host == id.Host && other.Owner == id.Owner })
 	})
 	untilSilent := c.config.RecallTimeout - c.GetSilenceTime(client.ID)

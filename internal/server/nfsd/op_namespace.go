@@ -71,7 +71,7 @@ func (c *compound) removeName(arguments *nfsv4.Remove4args) error {
 	check := func(state *metadata.State) error { return c.user.checkUnlink(state, command.Directory, command.Name) }
 	change, err := proposeChecked(c, &command, check)
 	if errors.Is(err, metadata.ErrInUse) {
-		c.releaseEndedMembers(command.Directory, command.Name)
+		c.releaseEndedUsers(command.Directory, command.Name)
 		change, err = proposeChecked(c, &command, check)
 	}
 	c.encodeChangeInfo(change)
@@ -92,8 +92,8 @@ func (c *compound) renameFile(arguments *nfsv4.Rename4args) error {
 	}
 	result, err := proposeChecked(c, &command, check)
 	if errors.Is(err, metadata.ErrInUse) {
-		c.releaseEndedMembers(command.SourceDirectory, command.SourceName)
-		c.releaseEndedMembers(command.TargetDirectory, command.TargetName)
+		c.releaseEndedUsers(command.SourceDirectory, command.SourceName)
+		c.releaseEndedUsers(command.TargetDirectory, command.TargetName)
 		result, err = proposeChecked(c, &command, check)
 	}
 	c.encodeChangeInfo(result.Source)
@@ -101,11 +101,11 @@ func (c *compound) renameFile(arguments *nfsv4.Rename4args) error {
 	return statusTable{{metadata.ErrNotEmpty, nfsv4.NFS4ERR_EXIST}}.translate(err)
 }
 
-// releaseEndedMembers frees an image of the members whose client has closed them without a release.
-func (c *compound) releaseEndedMembers(directory base.FileID, name string) {
+// releaseEndedUsers frees a file of the detached users that have ended.
+func (c *compound) releaseEndedUsers(directory base.FileID, name string) {
 	var file metadata.File
 	c.coordinator.View(func(state *metadata.State) { file, _ = state.Lookup(directory, name) })
-	c.coordinator.ReleaseEndedMembers(c.session.lifetime, file.ID)
+	c.coordinator.ReleaseEndedUsers(c.session.lifetime, file.ID)
 }
 
 func (c *compound) encodeChangeInfo(change metadata.ChangeInfo) {

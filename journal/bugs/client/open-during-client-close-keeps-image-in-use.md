@@ -1,9 +1,13 @@
-# An Open during Client.Close keeps its image in use (open)
+# An Open during Client.Close kept its image in use
 
 A model tester found it.
 
-**Symptom.** The `Open` and a write succeed. `Close` fails with `NFS4ERR_CLIENTID_BUSY`, does not save that write, and leaves the image attached.
+**Symptom.** The File was neither synced nor closed, and `Close` returned `NFS4ERR_CLIENTID_BUSY`.
 
-**Cause.** `Close` lists the inodes once, and `Open` does not check whether it has begun.
+**Cause.** `Close` listed the Files once, and `Open` did not check for it.
 
-**Test.** `test/reproductions/testdata/open_during_client_close_keeps_image_in_use.py`
+**Fix.** `Open` fails with `fs.ErrClosed` once `Close` has begun.
+
+**Cost.** None.
+
+**Test.** The script `open_during_client_close_keeps_image_in_use`, and `TestUsers/OpenDuringClientCloseFails`.

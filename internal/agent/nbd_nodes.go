@@ -1,0 +1,47 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+)
+
+// QEMU reconnects an NBD node only at its next request, and keeps the node's old socket until then, or until it deletes
+// the node. So that socket proves that a node exists beside the open connections, also to the next agent.
+
+// nodeRecord has the client's end of each connection of a system QEMU that has not ended with NBD_CMD_DISC.
+type nodeRecord struct {
+	attachmentKey
+	Sockets []unixSocketID `json:"sockets"`
+}
+
+// listNodeSockets returns the recorded sockets that the client has not closed.
+func (a *attachment) listNodeSockets() []unixSocketID {
+	record, _ := a.table.records.nodes.load(a.key.getStoreKey()) // It is missing unless a system QEMU has connected.
+	return slices.DeleteFunc(record.Sockets, func(socket unixSocketID) bool { return !socket.exists() })
+}
+
+// identifyNode precedes the addition of c to an attachment.
+func (c *connection) identifyNode() (err error) {
+	if !c.peer.isSystemQEMU {
+		return nil
+	}
+	controlError := c.conn.Control(func(descriptor uintptr) { c.nodeSocket, err = identifyPeerSocket(int(descriptor)) })
+	return cmp.Or(controlError, err)
+}
+
+// recordNodeLocked records whether the node of c exists.
+func (a *attachment) recordNodeLocked(c *connection, exists bool) {
+	if c.nodeSocket == (unixSocketID{}) {
+		return
+	}
+	sockets := slices.DeleteFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket == c.nodeSocket })
+	if exists {
+		sockets = append(sockets, c.nodeSocket)
+	}
+	a.logFailure("cannot record the NBD nodes of a QEMU", a.table.records.nodes.save(nodeRecord{a.key, sockets}))
+}
+
+// hasOtherNode reports whether the client has a node other than that of c, connected or not.
+func (a *attachment) hasOtherNode(c *connection) bool {
+	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket != c.nodeSocket })
+}
