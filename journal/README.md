@@ -15,6 +15,7 @@
 | [cache-misses](decisions/cache-misses.md) | What a write costs at the peak |
 | [certificates](decisions/certificates.md) | Identity and certificate rotation |
 | [changed-tests-review](decisions/changed-tests-review.md) | Review of changed tests |
+| [checksums](decisions/checksums.md) | Keyed hashes instead of CRCs |
 | [client-design](decisions/client-design.md) | The client's state machine, and its other request shapes |
 | [client-suspicions](decisions/client-suspicions.md) | Suspected bugs of the client and of ownership that led to no change |
 | [cloned-hosts](decisions/cloned-hosts.md) | A second machine under a host's name |

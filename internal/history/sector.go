@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/crctrailer"
 )
 
 type (
@@ -37,8 +38,8 @@ const identitySize = 32
 type sector = [base.SectorSize]byte
 
 // identity determines all 512 bytes of a sector: a hash of the three fields,
-// the fields masked by that hash, and a pseudorandom body that depends on it. No
-// part is compressible or repeats in another sector.
+// the fields masked by that hash, a pseudorandom body that depends on it, and a CRC trailer.
+// No part is compressible or repeats in another sector, but all sectors, and so all blocks, have one CRC-32C.
 type identity struct {
 	image  ImageID
 	offset base.FileOffset
@@ -76,6 +77,7 @@ func (id identity) fillSector(data *sector) {
 		words := &bodyPattern[index]
 		putWords(data[identitySize+32*index:], words[0]+hash, words[1]+hash, words[2]+hash, words[3]+hash)
 	}
+	crctrailer.SetTrailer(data[:])
 }
 
 func putWords(data []byte, first, second, third, fourth uint64) {

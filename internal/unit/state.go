@@ -83,6 +83,8 @@ type durableState struct {
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
 	// UncopiedBlockEpoch is that of control.MirrorStatus.
 	UncopiedBlockEpoch control.Epoch `json:"uncopied_block_epoch,omitempty"`
+	// CommonCounter is that of mirror.Owner.
+	CommonCounter base.FlushCounter `json:"common_counter,omitempty"`
 	// HasBegunConversion means that the store may have another engine than store_engine names.
 	HasBegunConversion bool `json:"has_begun_conversion,omitempty"`
 	// ScrubTime is when the last scrub ended, or the first wait for one began. ScrubOffset is how far the next has come.
@@ -181,6 +183,21 @@ func newDesignator() (designator control.Designator) {
 func (u *unit) RecordUncopiedBlock() error {
 	u.mutex.Lock()
 	u.state.UncopiedBlockEpoch = u.state.Epoch
+	u.mutex.Unlock()
+	return u.saveChangedState()
+}
+
+// GetCommonCounter implements mirror.Owner.
+func (u *unit) GetCommonCounter() base.FlushCounter {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.state.CommonCounter
+}
+
+// SetCommonCounter implements mirror.Owner.
+func (u *unit) SetCommonCounter(counter base.FlushCounter) error {
+	u.mutex.Lock()
+	u.state.CommonCounter = counter
 	u.mutex.Unlock()
 	return u.saveChangedState()
 }

@@ -102,7 +102,7 @@ func (a *applier) applyMessage(message *stream.Message) error {
 	case stream.TypeFetch:
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
-		a.sendReply(stream.Message{ID: message.ID, Value: unverifiedCopy, Payload: a.readRange(message.GetRange(), buffer)})
+		a.sendReply(stream.Message{ID: message.ID, Value: unverifiedCopy, Payload: a.readRange(message.GetRange(), buffer, a.volume.store.Read)})
 	default:
 		if a.receiver != nil {
 			return a.applyRecordMessage(message)
@@ -205,7 +205,7 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
 		reply := stream.Message{ID: id}
-		if digest := sha256.Sum256(a.readRange(extent, buffer)); bytes.Equal(digest[:], expected) {
+		if digest := sha256.Sum256(a.readRange(extent, buffer, a.volume.store.ReadUncached)); bytes.Equal(digest[:], expected) {
 			reply.Value = 1
 		}
 		a.sendReply(reply)
@@ -233,9 +233,12 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 }
 
 // readRange returns at most one chunk, or nil if extent is unreadable.
-func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte) []byte {
+func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte, read func([]byte, base.DeviceOffset) error) []byte {
 	data := buffer[:min(extent.Length(), chunkSize)]
-	if err := a.volume.Read(data, extent.Start); err != nil {
+	if err := read(data, extent.Start); err != nil {
+		if _, isCorrupt := errors.AsType[*store.ChecksumError](err); isCorrupt {
+			a.volume.Statistics.CorruptBlockCount.Add(1)
+		}
 		a.volume.options.Logger.Warn("cannot read a range for the primary", "offset", extent.Start, "error", err)
 		return nil
 	}

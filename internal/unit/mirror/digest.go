@@ -19,7 +19,7 @@ func (v *Volume) ComputeDigest(ctx context.Context) (uint32, error) {
 		bytesPerSecond: math.MaxUint64,
 		visitHole:      func(base.DeviceRange) {},
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
-			if err := v.store.Read(buffer, chunk.Start); err != nil {
+			if err := v.store.ReadUncached(buffer, chunk.Start); err != nil {
 				return err
 			}
 			var input [8 + base.SectorSize]byte

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 )
 
@@ -31,6 +32,8 @@ type link struct {
 	peerCounter uint64
 	// needsBaseline is from that reply too.
 	needsBaseline bool
+	// ownKey is the checksum key in the hello, and peerKey that of a stream.TypeChecksumKey before the reply.
+	ownKey, peerKey datahash.Key
 	// checksumRecoveries has the sync.OnceValue of each region for which recoverChecksums has run.
 	checksumRecoveries sync.Map
 	// ended is closed when the stream has failed with err and its goroutines have stopped.
@@ -158,6 +161,9 @@ func (l *link) receiveReplies() error {
 		reply, err := l.Reader.ReadMessage()
 		if err != nil {
 			return err
+		}
+		if reply.Type == stream.TypeChecksumKey {
+			l.peerKey = datahash.Key(reply.Value)
 		}
 		l.mutex.Lock()
 		request := l.requestsByID[reply.ID] // Zero for a heartbeat.

@@ -39,6 +39,9 @@ type testReplica struct {
 	beforeRead, beforeWrite atomic.Pointer[func(base.DeviceRange) error]
 	// beforeNextMatch runs once, in the next MatchesChecksum.
 	beforeNextMatch atomic.Pointer[func()]
+	commonCounter   atomic.Uint64
+	// cachedContent, unless it is nil, is the result of each Read.
+	cachedContent atomic.Pointer[[]byte]
 }
 
 func (r *testReplica) ResendState() error         { return WaitFor(r.volume.Confirm) }
@@ -48,6 +51,15 @@ func (r *testReplica) FailStorage(err error)      { r.t.Error(err) }
 func (r *testReplica) IsDataOld() bool            { return false }
 func (r *testReplica) RecordUncopiedBlock() error { return nil }
 func (r *testReplica) GetHistory() base.History   { return base.History{} }
+
+func (r *testReplica) GetCommonCounter() base.FlushCounter {
+	return base.FlushCounter(r.commonCounter.Load())
+}
+
+func (r *testReplica) SetCommonCounter(counter base.FlushCounter) error {
+	r.commonCounter.Store(uint64(counter))
+	return nil
+}
 
 func runHook(hook *func(base.DeviceRange) error, transfer func([]byte, base.DeviceOffset) error, data []byte, offset base.DeviceOffset) error {
 	if hook != nil {
@@ -59,7 +71,15 @@ func runHook(hook *func(base.DeviceRange) error, transfer func([]byte, base.Devi
 }
 
 func (r *testReplica) Read(buffer []byte, offset base.DeviceOffset) error {
+	if content := r.cachedContent.Load(); content != nil {
+		copy(buffer, *content)
+		return nil
+	}
 	return runHook(r.beforeRead.Load(), r.Store.Read, buffer, offset)
+}
+
+func (r *testReplica) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	return runHook(r.beforeRead.Load(), r.Store.ReadUncached, buffer, offset)
 }
 
 func (r *testReplica) Write(data []byte, offset base.DeviceOffset) error {

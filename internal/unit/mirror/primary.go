@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -101,12 +102,13 @@ func (p *primary) runStream(ctx context.Context) error {
 	v, assignment := p.volume, p.assignment
 	connectionContext, closeConnections := context.WithCancel(ctx)
 	defer closeConnections()
-	offersRecords := v.offersRecords()
+	offersRecords, key := v.offersRecords(), v.initializeKey(datahash.NoKey)
 	transport, err := p.openConnection(connectionContext, offersRecords)
 	if err != nil {
 		return err
 	}
 	link := startLink(v, transport)
+	link.ownKey = key
 	defer func() {
 		closeConnections()
 		<-link.ended
@@ -127,6 +129,9 @@ func (p *primary) runStream(ctx context.Context) error {
 	if err := p.requireSecondary(ctx, link); err != nil {
 		return err
 	}
+	if err := v.recordCommonCounter(); err != nil {
+		return err
+	}
 	if err := v.shareBaseline(link); err != nil {
 		return err
 	}
@@ -142,12 +147,15 @@ func (p *primary) runStream(ctx context.Context) error {
 
 func (p *primary) exchangeHello(ctx context.Context, link *link) (peerCounter uint64, err error) {
 	v := p.volume
-	hello := stream.Message{Type: stream.TypeHello, Offset: v.getBounds().End, Value: uint64(p.assignment.Epoch), Payload: v.encodeIdentity()}
+	hello := stream.Message{Type: stream.TypeHello, Offset: v.getBounds().End, Value: uint64(p.assignment.Epoch), Payload: v.encodeIdentity(link.ownKey)}
 	reply, err := link.call(hello)
 	if len(reply.Payload) > 0 {
 		return 0, fmt.Errorf("secondary refused the stream: %s", reply.Payload)
 	}
 	if err != nil {
+		return 0, err
+	}
+	if err := v.checkCommonCounter(base.FlushCounter(reply.Value)); err != nil {
 		return 0, err
 	}
 	v.mutex.Lock()

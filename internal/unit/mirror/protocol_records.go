@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/records"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
@@ -24,6 +25,7 @@ type recordProtocol struct {
 func newRecordProtocol(v *Volume, link *link) recordProtocol {
 	return recordProtocol{v, link, records.NewSender(records.SenderOptions{
 		Log: v.store.GetRecordLog(), GetBounds: v.getBounds, Outbox: link.Outbox, Call: link.call, RepairBlock: v.repairCopiedBlock,
+		GetKeys:        func() (own, peer datahash.Key) { return link.ownKey, link.peerKey },
 		BytesPerSecond: v.options.ResyncBytesPerSecond, CopiedBytes: &v.copiedBytes, Offset: &v.resyncOffset,
 	})}
 }
@@ -71,6 +73,8 @@ func (v *Volume) repairCopiedBlock(offset base.DeviceOffset) (records.RepairOutc
 	}
 	outcome := records.RepairFailedPeerUnproven
 	switch _, isTableUnreadable := errors.AsType[*store.ChecksumError](err); {
+	case errors.Is(err, errAmbiguousChecksum):
+		outcome = records.RepairFailedChecksumAmbiguous
 	case isTableUnreadable && v.mayGiveUpTable(offset), errors.Is(err, errUnprovenCopy):
 	case errors.Is(err, errNoIntactCopy):
 		outcome = records.RepairFailedPeerCurrent

@@ -33,7 +33,7 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 	block := base.NewRange(corruption.Offset, base.BlockSize)
 	err = v.restoreBlock(link, block.Start)
 	if errors.Is(err, errNoIntactCopy) {
-		err = v.sendCorruption(link, corruption, errors.Is(err, errUnprovenCopy))
+		err = v.sendCorruption(link, corruption, err)
 	}
 	if err != nil {
 		return err
@@ -45,15 +45,15 @@ func (v *Volume) readAndSendRange(link *link, extent base.DeviceRange, buffer []
 
 // sendCorruption keeps the secondary from serving an older version of a block that the primary
 // cannot read. The secondary keeps the checksum, which identifies a copy that is readable later.
-func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, mayBeStale bool) error {
+func (v *Volume) sendCorruption(link *link, corruption *store.ChecksumError, repairError error) error {
 	block := base.NewRange(corruption.Offset, base.BlockSize)
-	if err := v.reportUncopiedBlock(corruption); err != nil || !mayBeStale {
+	if err := v.reportUncopiedBlock(corruption); err != nil || !errors.Is(repairError, errUnprovenCopy) {
 		return err // The secondary's own error may be transient.
 	}
 	sum, err := v.store.GetChecksum(block.Start)
 	if err == nil {
 		invalidation := stream.NewRangeMessage(stream.TypeInvalidate, block)
-		if sum != store.UnknownChecksum {
+		if sum != store.UnknownChecksum && !errors.Is(repairError, errAmbiguousChecksum) {
 			invalidation.Payload = binary.BigEndian.AppendUint32(nil, sum)
 		}
 		link.Enqueue(invalidation)

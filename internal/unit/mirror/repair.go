@@ -28,17 +28,28 @@ var (
 	errNoStream     = errors.New("no mirror to repair it from")
 	errNoIntactCopy = errors.New("the mirror has no intact copy of its last version")
 	errUnprovenCopy = fmt.Errorf("%w, and may have another version", errNoIntactCopy)
+	// errAmbiguousChecksum says that the secondary must not compare the checksum either, because it may be a CRC.
+	errAmbiguousChecksum = fmt.Errorf("%w with the same CRC", errUnprovenCopy)
 )
 
 // Read fills buffer from the local store, and repairs corrupt blocks from the
 // secondary. The data may be used once a later Confirm has passed.
 func (v *Volume) Read(buffer []byte, offset base.DeviceOffset) error {
-	return v.readWithRepair(buffer, offset, v.repairBlockForHost)
+	return v.readWithRepair(len(buffer), v.repairBlockForHost, func() error { return v.store.Read(buffer, offset) })
 }
 
-func (v *Volume) readWithRepair(buffer []byte, offset base.DeviceOffset, repair func(base.DeviceOffset) error) error {
-	read := func() error { return v.store.Read(buffer, offset) }
-	return v.repairAndRetry(read(), len(buffer)/base.BlockSize+2, repair, read)
+// verifyRange fills buffer from the disk, since the page cache can have an intact copy of a block that is corrupt there.
+func (v *Volume) verifyRange(buffer []byte, offset base.DeviceOffset, repair func(base.DeviceOffset) error) error {
+	return v.readWithRepair(len(buffer), repair, func() error { return v.store.ReadUncached(buffer, offset) })
+}
+
+func (v *Volume) readWithRepair(length int, repair func(base.DeviceOffset) error, read func() error) error {
+	return v.repairAndRetry(read(), length/base.BlockSize+2, repair, read)
+}
+
+// isBlockIntact reports whether the block at offset, which was corrupt, has been overwritten or repaired since.
+func (v *Volume) isBlockIntact(offset base.DeviceOffset) bool {
+	return v.store.ReadUncached(make([]byte, base.BlockSize), offset) == nil
 }
 
 // recoverChange handles the failure of change with err. Changing part of a block fails if that block is corrupt.
@@ -83,7 +94,7 @@ func (v *Volume) repairBlockForHost(offset base.DeviceOffset) error {
 			return err
 		}
 		time.Sleep(reconnectInterval)
-		if v.store.Read(make([]byte, base.BlockSize), offset) == nil { // It was overwritten or repaired meanwhile.
+		if v.isBlockIntact(offset) {
 			return nil
 		}
 	}
@@ -141,7 +152,7 @@ func (v *Volume) restoreProvenBlock(link *link, offset base.DeviceOffset) error 
 	}
 	content, err := v.fetchLastVersion(link, offset)
 	defer v.locks.excludeChanges(base.NewRange(offset, base.BlockSize))()
-	if v.store.Read(make([]byte, base.BlockSize), offset) == nil { // It was overwritten or repaired meanwhile.
+	if v.isBlockIntact(offset) {
 		return nil
 	}
 	if err == nil {
@@ -162,20 +173,25 @@ func (v *Volume) recoverChecksums(link *link, offset base.DeviceOffset) error {
 	const regionSize = ring.BlocksPerRegion * base.BlockSize
 	region := base.NewRange(offset-offset%regionSize, regionSize).Intersect(v.getBounds())
 	recovery, _ := link.checksumRecoveries.LoadOrStore(region.Start, sync.OnceValue(func() error {
-		var checksums [ring.BlocksPerRegion]ring.Checksum
+		keys := v.store.GetHasher().ListKeys()
+		checksums := make([][ring.BlocksPerRegion]ring.Checksum, len(keys))
 		var group errgroup.Group
 		group.SetLimit(concurrentFetchCount)
 		for index := range region.Length() / base.BlockSize { // A longer fetch would fail at one corrupt copy.
 			group.Go(func() error {
 				reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, base.NewRange(region.Start+base.DeviceOffset(index*base.BlockSize), base.BlockSize)))
-				checksums[index] = ring.ComputeChecksum(reply.Payload)
+				for keyIndex, key := range keys {
+					checksums[keyIndex][index] = ring.ComputeBlockChecksum(key, reply.Payload)
+				}
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		_ = v.store.GetRecordLog().RecoverChecksums(ring.BlockAt(offset), &checksums) // The next read of the block reports a failure.
+		for keyIndex := range keys {
+			_ = v.store.GetRecordLog().RecoverChecksums(ring.BlockAt(offset), &checksums[keyIndex]) // The next read of the block reports a failure.
+		}
 		return nil
 	}))
 	return recovery.(func() error)()
@@ -209,18 +225,4 @@ func (v *Volume) hasPeerSavedBlock(peerName string, offset base.DeviceOffset) bo
 // ahead may have crossed another gap of counters, as a primary whose history was discarded, and then lacks that flush.
 func isSameHistory(peerCounter, counter uint64) bool {
 	return peerCounter >= counter && peerCounter-counter <= maxCounterLead
-}
-
-// checkVersion fails unless the local store identifies content as the last version of the block at offset.
-//
-// Invariant: a repair never changes what a block holds. A secondary that is not in sync may lack a saved write or have
-// an unflushed one of a fenced host, so the history of the pair never suffices: the store must also recognize the content.
-func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffset) error {
-	if len(content) == base.BlockSize {
-		peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.PeerName, offset)}
-		if isMatch, err := v.store.MatchesChecksum(content, offset, peer); isMatch || err != nil {
-			return err
-		}
-	}
-	return errUnprovenCopy
 }

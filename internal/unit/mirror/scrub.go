@@ -35,7 +35,7 @@ type chunkContent struct {
 // synchronizeChunk makes the secondary's copy of chunk, which may have corrupt blocks, equal to the primary's.
 func (v *Volume) synchronizeChunk(ctx context.Context, link *link, chunk base.DeviceRange, buffer []byte) error {
 	content := chunkContent{chunk, buffer, v.issuedCounter.Load()}
-	if v.readWithRepair(buffer, chunk.Start, v.repairBlock) != nil {
+	if v.verifyRange(buffer, chunk.Start, v.repairBlock) != nil {
 		return link.protocol.copyChunk(ctx, chunkContent{extent: chunk, data: buffer})
 	}
 	return compareChunk(ctx, link, content)
@@ -81,7 +81,7 @@ func (v *Volume) newScrubWalk(ctx context.Context, bytesPerSecond uint64) *chunk
 			if link := v.requiredLink.Load(); link != nil {
 				logFailure(chunk, v.synchronizeChunk(ctx, link, chunk, buffer))
 			} else {
-				logFailure(chunk, v.Read(buffer, chunk.Start))
+				logFailure(chunk, v.verifyRange(buffer, chunk.Start, v.repairBlockForHost))
 			}
 			v.Statistics.ScrubbedBytes.Add(chunk.Length())
 			return nil

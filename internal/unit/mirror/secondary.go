@@ -12,6 +12,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/mirror/records"
@@ -143,7 +144,11 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	if hello.Type == stream.TypeJoin {
 		return v.serveJoinedConnection(transport, uint64(hello.Offset))
 	}
-	s, err := v.findSecondary(transport.PeerName, hello)
+	var s *secondary
+	primary, err := v.checkHello(hello)
+	if err == nil {
+		s, err = v.findSecondary(transport.PeerName, hello)
+	}
 	if err == nil {
 		err = s.claimStream(socket)
 	}
@@ -155,17 +160,24 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 
 	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
+	go applier.outbox.RunSender(nil) // Its heartbeats keep the stream open while a key is saved.
+	recordKey := datahash.NoKey
+	if primary.ChecksumKey == nil {
+		v.initializeKey(datahash.NoKey)
+	} else {
+		recordKey = v.initializeKey(*primary.ChecksumKey)
+		applier.outbox.Enqueue(stream.Message{Type: stream.TypeChecksumKey, Value: uint64(recordKey)})
+	}
 	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
 	if transport.IsSpread {
 		merger := s.startMerger(transport)
 		applier.outbox.Reader, acceptance.Offset = merger.Reader, base.DeviceOffset(merger.ID)
 	}
 	if transport.CarriesRecords {
-		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), ShouldInvalidate: v.shouldInvalidate}
+		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), Key: recordKey, ShouldInvalidate: v.shouldInvalidate}
 	} else if v.acceptsRecords() {
 		acceptance.Offset = stream.NeedsBaseline
 	}
-	go applier.outbox.RunSender(nil)
 	applier.sendReply(acceptance)
 	err = applier.run()
 	v.options.Logger.Info("stream from the primary ended", "epoch", hello.Value, "error", err)
@@ -177,10 +189,6 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 
 // findSecondary returns the current role, if it is the one that hello addresses.
 func (v *Volume) findSecondary(peerName string, hello stream.Message) (*secondary, error) {
-	err := v.checkHello(hello)
-	if err != nil {
-		return nil, err
-	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	switch s, isSecondary := v.role.(*secondary); {

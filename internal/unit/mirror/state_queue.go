@@ -62,7 +62,11 @@ func (a *applier) startAdoption(payload []byte) {
 	}
 	a.background.Go(func() error {
 		for hasNext := true; hasNext; {
-			if err := a.volume.options.Owner.AdoptState(encoded); err != nil {
+			err := a.volume.options.Owner.AdoptState(encoded)
+			if err == nil {
+				err = a.volume.recordCommonCounter()
+			}
+			if err != nil {
 				_ = a.outbox.Socket.Close()
 				return err
 			}

@@ -27,7 +27,7 @@ func (v *Volume) VerifyPair(ctx context.Context) error {
 		},
 		visitChunk: func(chunk base.DeviceRange, buffer []byte) error {
 			content := chunkContent{chunk, buffer, v.issuedCounter.Load()}
-			if err := v.readWithRepair(buffer, chunk.Start, v.repairBlock); err != nil {
+			if err := v.verifyRange(buffer, chunk.Start, v.repairBlock); err != nil {
 				return fmt.Errorf("read %d bytes at offset %d: %w", chunk.Length(), chunk.Start, err)
 			}
 			return compareChunk(ctx, link, content)

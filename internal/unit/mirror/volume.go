@@ -55,6 +55,9 @@ type Owner interface {
 	IsDataOld() bool
 	// RecordUncopiedBlock durably stores control.MirrorStatus.UncopiedBlockEpoch.
 	RecordUncopiedBlock() error
+	// SetCommonCounter durably stores a flush counter at which the peer had every version whose checksum here is a CRC, or 0.
+	SetCommonCounter(counter base.FlushCounter) error
+	GetCommonCounter() base.FlushCounter
 }
 
 // Options configure a Volume.

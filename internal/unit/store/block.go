@@ -2,10 +2,11 @@ package store
 
 import (
 	"fmt"
-	"hash/crc32"
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // blockSize is the unit of checksums and of allocation, in bytes.
@@ -23,19 +24,24 @@ func (n blockNumber) offset() base.DeviceOffset { return base.DeviceOffset(n) * 
 
 func (n blockNumber) region() uint32 { return uint32(n / blocksPerRegion) }
 
-// checksum is the CRC-32C of a block, with 0 replaced by 1.
+// checksum is a ring.Checksum with 0 replaced by 1.
 type checksum uint32
 
 // holeChecksum marks a block that is not allocated.
 const holeChecksum checksum = 0
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	zeroBlock       [blockSize]byte
-)
+var zeroBlock [blockSize]byte
 
-func computeChecksum(block []byte) checksum {
-	return checksum(max(1, crc32.Checksum(block, castagnoliTable)))
+// computeChecksum is the CRC-32C, for the store's own structures.
+func computeChecksum(block []byte) checksum { return computeBlockChecksum(datahash.NoKey, block) }
+
+func computeBlockChecksum(key datahash.Key, block []byte) checksum {
+	return checksum(max(1, ring.ComputeBlockChecksum(key, block)))
+}
+
+// isBlockIntact reports whether block is allocated and has the checksum expected.
+func isBlockIntact(hasher *ring.Hasher, block []byte, expected checksum) bool {
+	return expected != holeChecksum && hasher.IsIntact(block, ring.Checksum(expected))
 }
 
 // sliceBlock returns the block at index of buffer.

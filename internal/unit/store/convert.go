@@ -94,6 +94,10 @@ func RemoveSpare(directory string) error {
 }
 
 func copyStore(ctx context.Context, source, target Store) error {
+	// The checksums of corrupt blocks are copied, so the key is too.
+	if err := target.GetHasher().InitializeKey(source.GetHasher().GetKey()); err != nil {
+		return err
+	}
 	err := walkContent(ctx, source, func(content []byte, offset base.DeviceOffset) error {
 		if content != nil {
 			return target.Write(content, offset)
@@ -121,7 +125,7 @@ func verifyCopy(ctx context.Context, source, target Store) error {
 			return nil
 		}
 		actual := buffer[:len(content)]
-		err := target.Read(actual, offset)
+		err := target.ReadUncached(actual, offset)
 		if err == nil && !bytes.Equal(actual, content) {
 			err = fmt.Errorf("the copy differs in the %d bytes at offset %d", len(content), offset)
 		}

@@ -168,6 +168,16 @@ func (f *FaultInjector) Read(buffer []byte, offset base.DeviceOffset) error {
 	return f.Store.Read(buffer, offset)
 }
 
+// ReadUncached implements Store.
+func (f *FaultInjector) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	f.stateMutex.RLock()
+	defer f.stateMutex.RUnlock()
+	if err := f.selectError(f.faults.FailReads); err != nil {
+		return err
+	}
+	return f.Store.ReadUncached(buffer, offset)
+}
+
 // TryRead implements Store.
 func (f *FaultInjector) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	f.stateMutex.RLock()

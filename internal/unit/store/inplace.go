@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // inPlaceStore keeps each block at its own offset of a sparse data file on tmpfs, and
@@ -26,6 +27,7 @@ type inPlaceStore struct {
 	data      file
 	checksums *blockTable[checksumPair]
 	mapped    *mappedData
+	hasher    *ring.Hasher
 	// tabledRegions had a page of checksums when they were last read. A load from any other could allocate one.
 	tabledRegions recentRegions
 	writtenBytes  atomic.Uint64
@@ -46,15 +48,14 @@ func (p checksumPair) previous() checksum { return checksum(p >> 32) }
 func (p checksumPair) isSettled() bool { return p.current() == p.previous() }
 
 // match returns the member of p that block has, or the current one and false.
-func (p checksumPair) match(block []byte) (checksum, bool) {
+func (p checksumPair) match(hasher *ring.Hasher, block []byte) (checksum, bool) {
 	if min(p.current(), p.previous()) == holeChecksum && bytes.Equal(block, zeroBlock[:]) {
 		return holeChecksum, true
 	}
-	actual := computeChecksum(block)
-	if actual == p.previous() {
-		return actual, true
+	if !p.isSettled() && isBlockIntact(hasher, block, p.previous()) {
+		return p.previous(), true
 	}
-	return p.current(), actual == p.current()
+	return p.current(), isBlockIntact(hasher, block, p.current())
 }
 
 func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
@@ -70,7 +71,7 @@ func openInPlaceStore(options Options, previousSize uint64) (Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.close(), checksums.close())
 	}
-	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped}
+	s := &inPlaceStore{size: options.Size, data: data, checksums: checksums, mapped: mapped, hasher: options.hasher}
 	if err = data.truncate(int64(s.size)); err == nil {
 		err = checksums.file.accessMapping(func() error { return mapped.finishOverwrites(checksums.entries) })
 	}
@@ -101,6 +102,12 @@ func (s *inPlaceStore) Size() uint64 { return s.size }
 func (s *inPlaceStore) Read(buffer []byte, offset base.DeviceOffset) error {
 	return transferPieces(buffer, offset, s.size, regionSize, s.readPiece)
 }
+
+func (s *inPlaceStore) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	return s.Read(buffer, offset)
+}
+
+func (s *inPlaceStore) GetHasher() *ring.Hasher { return s.hasher }
 
 func (s *inPlaceStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return transferPieces(buffer, offset, s.size, regionSize, func(piece []byte, offset base.DeviceOffset) error {
@@ -151,7 +158,7 @@ func (s *inPlaceStore) readBlocks(buffer []byte, first blockNumber) error {
 		return err
 	}
 	for index, pair := range pairs {
-		if _, isValid := pair.match(sliceBlock(buffer, index)); !isValid {
+		if _, isValid := pair.match(s.hasher, sliceBlock(buffer, index)); !isValid {
 			return &ChecksumError{Offset: (first + blockNumber(index)).offset()}
 		}
 	}
@@ -187,9 +194,13 @@ func (s *inPlaceStore) readForUpdate(block []byte, number blockNumber) error {
 }
 
 func (s *inPlaceStore) writeBlocks(blocks []byte, first blockNumber) error {
+	key, err := s.hasher.PrepareWrite()
+	if err != nil {
+		return err
+	}
 	return s.checksums.file.accessMapping(func() error {
 		for ; ; blocks, first = blocks[blockSize:], first+1 {
-			isWritten, err := s.mapped.overwriteBlock(first, blocks[:blockSize], &s.checksums.entries[first])
+			isWritten, err := s.mapped.overwriteBlock(key, first, blocks[:blockSize], &s.checksums.entries[first])
 			if err != nil || isWritten && len(blocks) == blockSize {
 				return err
 			}
@@ -212,7 +223,7 @@ func (s *inPlaceStore) replaceBlocks(first blockNumber, count int, data []byte) 
 			}
 			current := holeChecksum
 			if data != nil {
-				current = computeChecksum(sliceBlock(data, index))
+				current = computeBlockChecksum(s.hasher.GetKey(), sliceBlock(data, index))
 			}
 			pairs[index] = newChecksumPair(current, previous)
 		}
@@ -240,7 +251,7 @@ func (s *inPlaceStore) resolveChecksum(pair checksumPair, number blockNumber) (c
 	}
 	block := make([]byte, blockSize)
 	err := s.data.readAt(block, int64(number.offset()))
-	matched, _ := pair.match(block)
+	matched, _ := pair.match(s.hasher, block)
 	return matched, err
 }
 
@@ -273,7 +284,7 @@ func (s *inPlaceStore) InvalidateBlock(offset base.DeviceOffset, sum uint32) err
 }
 
 // MatchesChecksum needs only one of the entry and the data to be intact.
-func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset, _ PeerHistory) (bool, error) {
+func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error) {
 	defer s.lockRegion(offset).Unlock()
 	var pairs [1]checksumPair
 	stored := make([]byte, blockSize)
@@ -287,7 +298,7 @@ func (s *inPlaceStore) MatchesChecksum(content []byte, offset base.DeviceOffset,
 	// Damage leaves an entry settled only if it fills it with one byte; any other is the checksum of another version.
 	// Under a settled entry, zeros are what InvalidateBlock or the loss of the data leaves.
 	isFilled := pair == pair>>8|pair<<56
-	return pair.current() == computeChecksum(content) || isFilled && isStored && !bytes.Equal(stored, zeroBlock[:]), nil
+	return peer.isVersion(s.hasher, content, ring.Checksum(pair.current())) || isFilled && isStored && !bytes.Equal(stored, zeroBlock[:]), nil
 }
 
 func (s *inPlaceStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {

@@ -8,6 +8,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 const (
@@ -27,6 +30,7 @@ const (
 type mappedData struct {
 	data    file
 	windows []mappedWindow
+	hasher  *ring.Hasher
 
 	redoMapping []byte
 	redoEntries *[redoEntryCount]redoEntry
@@ -53,7 +57,7 @@ func openMappedData(data file, options Options) (*mappedData, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &mappedData{data: data, windows: make([]mappedWindow, options.Size/windowSize+1)}
+	m := &mappedData{data: data, hasher: options.hasher, windows: make([]mappedWindow, options.Size/windowSize+1)}
 	if err = redo.allocate(0, 0, redoSize); err == nil {
 		m.redoMapping, err = redo.mapShared(0, redoSize)
 	}
@@ -70,7 +74,7 @@ func (m *mappedData) finishOverwrites(pairs []checksumPair) (err error) {
 	for index := range m.redoEntries {
 		entry := &m.redoEntries[index]
 		if entry.isClaimed.Load() && entry.number < blockNumber(len(pairs)) {
-			if pair := pairs[entry.number]; !pair.isSettled() && pair.current() == computeChecksum(entry.content[:]) {
+			if pair := pairs[entry.number]; !pair.isSettled() && isBlockIntact(m.hasher, entry.content[:], pair.current()) {
 				err = errors.Join(err, m.data.writeAt(entry.content[:], int64(entry.number.offset())))
 			}
 		}
@@ -101,16 +105,16 @@ func (m *mappedData) readBlock(number blockNumber, block []byte, pair *checksumP
 		return false
 	}
 	copy(block, source[:])
-	return computeChecksum(block) == pair.current()
+	return isBlockIntact(m.hasher, block, pair.current())
 }
 
 // overwriteBlock replaces a block, unless it is a hole or its pair is not settled.
-func (m *mappedData) overwriteBlock(number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
+func (m *mappedData) overwriteBlock(key datahash.Key, number blockNumber, block []byte, pair *checksumPair) (isWritten bool, err error) {
 	target, err := m.prefetchBlock(number, pair, blockSize)
 	if err != nil {
 		return false, err
 	}
-	sum := computeChecksum(block)
+	sum := computeBlockChecksum(key, block)
 	entry := m.claimRedoEntry()
 	defer entry.isClaimed.Store(false)
 	entry.number = number

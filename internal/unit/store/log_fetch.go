@@ -29,8 +29,8 @@ type storedBlock struct {
 	data   []byte
 }
 
-func (b storedBlock) isIntact() bool {
-	return computeAddressedChecksum(b.number, b.data) == b.source.checksum()
+func (s *logStore) isIntact(block storedBlock) bool {
+	return isBlockIntact(s.options.hasher, block.data, block.source.getBlockChecksum(block.number))
 }
 
 // readStoredBlocks fills the data of blocks, which it reorders, with one disk read for each group of neighbours.
@@ -117,7 +117,7 @@ func (s *logStore) readVerifiedBlocks(source file, blocks []storedBlock) error {
 		return err
 	}
 	for _, block := range blocks {
-		if !block.isIntact() {
+		if !s.isIntact(block) {
 			return &ChecksumError{Offset: block.number.offset()}
 		}
 	}

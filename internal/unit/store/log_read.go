@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // Reads below minDirectReadSize use the page cache. Larger ones bypass it, so
-// that a scan evicts nothing and a scrub verifies the disk.
+// that a scan evicts nothing.
 const minDirectReadSize = 64 << 10
 
 var errNotCached = errors.New("block is not in the page cache")
@@ -29,6 +30,15 @@ func (s *logStore) readBlocks(buffer []byte, first blockNumber) error {
 	})
 }
 
+func (s *logStore) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	return transferPieces(buffer, offset, s.options.Size, maxReadSize, func(piece []byte, offset base.DeviceOffset) error {
+		return readPiece(piece, offset, func(blocks []byte, first blockNumber) error {
+			s.index.loadEntries(first)
+			return s.resolveBlocks(blocks, first, func(stored []storedBlock) error { return s.readVerifiedBlocks(s.log, stored) })
+		})
+	})
+}
+
 func (s *logStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return len(buffer) < minDirectReadSize && transferPieces(buffer, offset, s.options.Size, maxReadSize, func(piece []byte, offset base.DeviceOffset) error {
 		return readPiece(piece, offset, s.readCachedBlocks)
@@ -41,7 +51,7 @@ func (s *logStore) readCachedBlocks(buffer []byte, first blockNumber) error {
 	}
 	return s.resolveBlocks(buffer, first, func(stored []storedBlock) error {
 		for _, block := range stored {
-			if !s.tryReadSlot(block.data, block.source.slot()) || !block.isIntact() {
+			if !s.tryReadSlot(block.data, block.source.slot()) || !s.isIntact(block) {
 				return errNotCached
 			}
 		}
@@ -101,12 +111,14 @@ func (s *logStore) GetChecksum(offset base.DeviceOffset) (sum uint32, err error)
 	number := blockAt(offset)
 	err = s.accessIndex(func() error {
 		if _, stored := s.findBlock(number); stored != holeLocation && stored != invalidLocation {
-			sum = uint32(stored.checksum() ^ checksum(number))
+			sum = uint32(stored.getBlockChecksum(number))
 		}
 		return nil
 	})
 	return sum, err
 }
+
+func (s *logStore) GetHasher() *ring.Hasher { return s.options.hasher }
 
 func (s *logStore) ListDamagedRanges() (ranges []base.DeviceRange) {
 	s.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 )
 
 const (
@@ -56,8 +57,13 @@ func (l location) slot() slot         { return slot(l >> 32) }
 func (l location) checksum() checksum { return checksum(l) }
 
 // computeAddressedChecksum includes number, so that an index entry is not valid for another block.
-func computeAddressedChecksum(number blockNumber, block []byte) checksum {
-	return computeChecksum(block) ^ checksum(number)
+func computeAddressedChecksum(key datahash.Key, number blockNumber, block []byte) checksum {
+	return computeBlockChecksum(key, block) ^ checksum(number)
+}
+
+// getBlockChecksum returns the checksum of the block number, whose location is l.
+func (l location) getBlockChecksum(number blockNumber) checksum {
+	return l.checksum() ^ checksum(number)
 }
 
 type changeKind uint8

@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
 // An entry is unresolved if two tables are damaged, or one was before it had a copy. Its values cannot
@@ -69,7 +70,7 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 		if stored == holeLocation {
 			return isZero
 		}
-		return stored != invalidLocation && storedBlock{number, stored, content}.isIntact()
+		return stored != invalidLocation && peer.isVersion(s.options.hasher, content, ring.Checksum(stored.getBlockChecksum(number)))
 	}
 	if stored, isResolved := entry.resolveLocation(); isResolved {
 		return hasContent(stored), nil

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -90,7 +91,10 @@ func (d *crashingDisk) revertUnsynced(directory string, random *rand.Rand) {
 // createLogStore creates a closed store, and returns complete options for openLogStore.
 func createLogStore(t *testing.T, size uint64) Options {
 	options := Options{Directory: createMemoryDirectory(t), Size: size, Engine: EngineLog, SpareRatio: 0.2, Logger: slog.New(slog.DiscardHandler)}
-	withStore(t, options, func(Store) {})
+	withStore(t, options, func(store Store) {
+		options.hasher = store.GetHasher()
+		require.NoError(t, options.hasher.InitializeKey(datahash.NoKey))
+	})
 	return options
 }
 

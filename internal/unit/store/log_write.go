@@ -45,10 +45,14 @@ func (s *logStore) writePiece(data []byte, offset base.DeviceOffset) (err error)
 }
 
 func (s *logStore) writeBlocks(blocks []byte, first blockNumber) error {
+	key, err := s.options.hasher.PrepareWrite()
+	if err != nil {
+		return err
+	}
 	s.index.prefetchEntry(first) // For the commit.
 	for index := range len(blocks) / blockSize {
 		number, block := first+blockNumber(index), sliceBlock(blocks, index)
-		if err := s.appendBlock(number, block, computeAddressedChecksum(number, block)); err != nil {
+		if err := s.appendBlock(number, block, computeAddressedChecksum(key, number, block)); err != nil {
 			return err
 		}
 	}

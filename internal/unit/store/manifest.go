@@ -12,8 +12,8 @@ import (
 
 const (
 	manifestFileName = "store.json"
-	// manifestVersion 2 adds a checksum. The engines' files are those of version 1.
-	manifestVersion = 2
+	// manifestVersion 2 adds a checksum, and 3 checksumFormat. Release 0.4.0 added ExtraSize within version 2, which 0.3.0 truncates.
+	manifestVersion = 3
 )
 
 // manifest identifies the format of a directory. Its size is 0 until the engine's files are complete.
@@ -21,6 +21,7 @@ type manifest struct {
 	Engine    Engine `json:"engine"`
 	Size      uint64 `json:"size"`
 	ExtraSize uint64 `json:"extra_size,omitempty"` // Since release 0.4.0.
+	checksumFormat
 }
 
 // storedManifest is a manifest of any version. A flipped bit in a key of version 1 leaves that field absent.
@@ -29,6 +30,7 @@ type storedManifest struct {
 	Engine    Engine  `json:"engine"`
 	Size      *uint64 `json:"size"`
 	ExtraSize uint64  `json:"extra_size"`
+	checksumFormat
 }
 
 // tableFileNames has, for each engine, the file with an entry per block.
@@ -42,6 +44,12 @@ func loadManifest(options Options) (existing manifest, isCurrent bool, err error
 		options.Logger.Error("rebuilding the store's manifest from its other files", "error", err)
 		existing, err = deriveManifest(options)
 	}
+	isCurrent = version == manifestVersion
+	existing.HasCRCBlocks = existing.HasCRCBlocks || err == nil && !isCurrent
+	if stored := existing.checksumFormat; err == nil {
+		existing.checksumFormat, err = restoreChecksumFormat(options.Directory, stored)
+		isCurrent = isCurrent && existing.checksumFormat == stored
+	}
 	switch {
 	case err != nil:
 	case options.Engine != EngineAutomatic && options.Engine != existing.Engine:
@@ -53,7 +61,7 @@ func loadManifest(options Options) (existing manifest, isCurrent bool, err error
 	case options.IsSizeFixed && existing.Size > 0 && options.Size > existing.Size:
 		err = fmt.Errorf("size cannot grow from %d to %d bytes in a cluster; change it back, and add a unit for more space", existing.Size, options.Size)
 	}
-	return existing, version == manifestVersion, err
+	return existing, isCurrent, err
 }
 
 func readManifest(directory string) (manifest, int, error) {
@@ -68,13 +76,13 @@ func readManifest(directory string) (manifest, int, error) {
 	case stored.Size == nil || *stored.Size%blockSize != 0 || tableFileNames[stored.Engine] == "" && stored.Engine != EngineRing:
 		return manifest{}, 0, fmt.Errorf("%s: %w: it has no valid size and engine", path, atomicfile.ErrCorrupt)
 	}
-	return manifest{stored.Engine, *stored.Size, stored.ExtraSize}, version, nil
+	return manifest{stored.Engine, *stored.Size, stored.ExtraSize, stored.checksumFormat}, version, nil
 }
 
 // deriveManifest describes the table in the directory. Its size is never 0, so the engine verifies its files and creates none.
 func deriveManifest(options Options) (manifest, error) {
 	if _, err := os.Stat(filepath.Join(options.Directory, ringFileName)); err == nil {
-		return manifest{EngineRing, options.Size, 0}, nil // The checkpoint has the size, and refuses a smaller one.
+		return manifest{Engine: EngineRing, Size: options.Size}, nil // The checkpoint has the size, and refuses a smaller one.
 	}
 	for engine, name := range tableFileNames {
 		info, err := os.Stat(filepath.Join(options.Directory, name))
@@ -84,10 +92,10 @@ func deriveManifest(options Options) (manifest, error) {
 		size := uint64(info.Size()-blockSize) / tableEntrySize * blockSize
 		for _, extraSize := range []uint64{options.ExtraSize, 0} {
 			if size-(options.Size+extraSize) < regionSize { // The table covers whole regions.
-				return manifest{engine, options.Size, extraSize}, nil
+				return manifest{Engine: engine, Size: options.Size, ExtraSize: extraSize}, nil
 			}
 		}
-		return manifest{engine, size, 0}, nil
+		return manifest{Engine: engine, Size: size}, nil
 	}
 	return manifest{}, fmt.Errorf("%s is corrupt, and no engine's table is beside it", manifestFileName)
 }
@@ -101,13 +109,13 @@ func createManifest(options Options) error {
 		}
 	}
 	options.Size, options.ExtraSize = 0, 0
-	return writeManifest(options)
+	return writeManifest(options, checksumFormat{})
 }
 
-func writeManifest(options Options) error {
+func writeManifest(options Options, format checksumFormat) error {
 	err := errors.Join(atomicfile.SyncDirectory(options.Directory), atomicfile.SyncDirectory(filepath.Dir(options.Directory)))
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size, options.ExtraSize}, 0o600)
+	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size, options.ExtraSize, format}, 0o600)
 }

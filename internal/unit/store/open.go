@@ -59,6 +59,8 @@ type Options struct {
 	SimulatedDisk *ring.SimulatedDisk `json:"-"`
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
+
+	hasher *ring.Hasher // Open sets it.
 }
 
 const (
@@ -83,6 +85,7 @@ func openDirectory(options Options) (Store, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.SimulatedDisk != nil {
+		options.hasher = options.SimulatedDisk.NewHasher()
 		return openRingStore(options.addExtraSize(), options.SimulatedDisk.IsEmpty())
 	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
@@ -99,11 +102,13 @@ func openDirectory(options Options) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.hasher = newHasher(options, existing.checksumFormat)
+	updateKeyFiles(options, existing.checksumFormat)
 	store, err := openEngine(options.addExtraSize(), existing.Size+existing.ExtraSize)
 	if err != nil || isCurrent && existing.Size == options.Size && existing.ExtraSize == options.ExtraSize {
 		return store, err
 	}
-	err = writeManifest(options)
+	err = writeManifest(options, existing.checksumFormat)
 	// A full unit must start, and a manifest with the right size can be rewritten by the next Open.
 	if err == nil || errors.Is(err, ErrNoSpace) && existing.Size == options.Size {
 		return store, nil

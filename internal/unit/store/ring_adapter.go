@@ -26,7 +26,7 @@ type ringState struct {
 func openRingStore(options Options, isNew bool) (Store, error) {
 	s := &ringStore{options: ring.Options{
 		Directory: options.Directory, Size: options.Size, LogRatio: options.SpareRatio,
-		SpaceLimit: options.SpaceLimit, SimulatedDisk: options.SimulatedDisk, Logger: options.Logger,
+		SpaceLimit: options.SpaceLimit, SimulatedDisk: options.SimulatedDisk, Logger: options.Logger, Hasher: options.hasher,
 	}}
 	if options.Watchdog != nil {
 		s.options.BeginAccess = func() func() { return options.Watchdog.BeginAccess().End }
@@ -62,6 +62,10 @@ func (s *ringStore) Read(buffer []byte, offset base.DeviceOffset) error {
 	return s.getEngine().Read(buffer, offset)
 }
 
+func (s *ringStore) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	return s.getEngine().ReadUncached(buffer, offset)
+}
+
 func (s *ringStore) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return s.getEngine().TryRead(buffer, offset)
 }
@@ -87,10 +91,12 @@ func (s *ringStore) GetChecksum(offset base.DeviceOffset) (uint32, error) {
 	return uint32(versions[0].Checksum), err // That of a lost entry is UnknownChecksum.
 }
 
-func (s *ringStore) MatchesChecksum(content []byte, offset base.DeviceOffset, _ PeerHistory) (bool, error) {
+func (s *ringStore) MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error) {
 	sum, err := s.GetChecksum(offset)
-	return sum != UnknownChecksum && sum == uint32(ring.ComputeChecksum(content)), err
+	return sum != UnknownChecksum && peer.isVersion(s.options.Hasher, content, ring.Checksum(sum)), err
 }
+
+func (s *ringStore) GetHasher() *ring.Hasher { return s.options.Hasher }
 
 func (s *ringStore) ListDamagedRanges() []base.DeviceRange { return s.getEngine().ListDamagedRanges() }
 

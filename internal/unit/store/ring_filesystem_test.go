@@ -61,6 +61,6 @@ func TestRingWhoseManifestHasLostItsLastWriteKeepsItsData(t *testing.T) {
 	t.Parallel()
 	options, extent := Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineRing}, base.DeviceRange{End: blockSize}
 	withStore(t, options, func(store Store) { saveVersion(t, store, extent, 1) })
-	require.NoError(t, writeManifest(Options{Directory: options.Directory, Engine: EngineRing}))
+	require.NoError(t, writeManifest(Options{Directory: options.Directory, Engine: EngineRing}, checksumFormat{}))
 	withStore(t, options, func(store Store) { requireVersion(t, store, extent, 1) })
 }

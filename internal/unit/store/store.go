@@ -23,6 +23,8 @@ type Store interface {
 	// Read fills buffer from offset. Unallocated sectors read as zeros. A
 	// block that fails its checksum gives a *ChecksumError.
 	Read(buffer []byte, offset base.DeviceOffset) error
+	// ReadUncached is Read that bypasses the page cache, and so verifies the disk.
+	ReadUncached(buffer []byte, offset base.DeviceOffset) error
 	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
 	// Prefetch announces accesses to extents, which need not be valid. It has no other effect than on speed.
@@ -42,6 +44,8 @@ type Store interface {
 	// MatchesChecksum reports whether what remains of the corrupt block at offset and of its table
 	// entry identifies content as that block's last version. The result is valid only if the caller excludes changes to it.
 	MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error)
+	// GetHasher returns what computes the checksums of blocks.
+	GetHasher() *ring.Hasher
 	// ListDamagedRanges returns the ranges in which Open found a corrupt block. The last may exceed Size.
 	ListDamagedRanges() []base.DeviceRange
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.
@@ -78,6 +82,13 @@ type PeerHistory struct {
 	FlushCounter base.FlushCounter
 	// HasVersionOfOpen says that it has every change to the block that was flushed before this store was opened.
 	HasVersionOfOpen bool
+	// HasCRCVersions says that it has had each version whose checksum here is a CRC, which by itself identifies none.
+	HasCRCVersions bool
+}
+
+// isVersion reports whether content, the replica's copy, is the version with the checksum expected.
+func (p PeerHistory) isVersion(hasher *ring.Hasher, content []byte, expected ring.Checksum) bool {
+	return hasher.HasKeyedChecksum(content, expected) || p.HasCRCVersions && ring.HasCRC(content, expected)
 }
 
 // UnknownChecksum is that of a block whose table entry is damaged beyond repair.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
+	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
 
@@ -162,6 +163,7 @@ func (s *Sender) readBatch(buffer *batchBuffer, batch []base.DeviceRange, select
 		return nil, err
 	}
 	selected := buffer.versions[:0]
+	_, peerKey := s.options.GetKeys()
 	for index, version := range buffer.versions[:count] {
 		isSelected := selection == selectAll || version.Kind == ring.ChangeDeallocate
 		if isSelected && version.Kind == ring.ChangeInvalidate {
@@ -169,6 +171,9 @@ func (s *Sender) readBatch(buffer *batchBuffer, batch []base.DeviceRange, select
 			if isSelected, err = s.repairVersion(&version, buffer.data[index*base.BlockSize:][:base.BlockSize]); err != nil {
 				return nil, err
 			}
+		}
+		if isSelected && version.Kind == ring.ChangeWrite { // A stored checksum may be a CRC.
+			version.Checksum = ring.ComputeBlockChecksum(peerKey, version.Data)
 		}
 		if isSelected {
 			selected = append(selected, version)
@@ -189,8 +194,11 @@ func (s *Sender) repairVersion(version *ring.Change, data []byte) (bool, error) 
 		if *version = reread[0]; err != nil || version.Kind != ring.ChangeInvalidate {
 			return true, err
 		}
+		if outcome == RepairFailedChecksumAmbiguous {
+			version.Checksum = store.UnknownChecksum
+		}
 		if outcome != RepairSucceeded {
-			return outcome == RepairFailedPeerUnproven, nil
+			return outcome != RepairFailedPeerCurrent, nil
 		}
 	}
 	return false, fmt.Errorf("the block at offset %d is corrupt again after %d repairs", version.Block.Offset(), maxRepairCount)

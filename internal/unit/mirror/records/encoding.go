@@ -1,7 +1,7 @@
 // Package records is the part of the protocol fencefs-mirror/3 that keeps two ring stores equal.
 //
 // The primary sends the records of its store as they are, with their numbers and checksums, so the secondary
-// neither reads nor computes anything to apply a write. A new stream first copies the blocks that either replica
+// neither reads nor computes anything to apply a write, if it has the same checksum key. A new stream first copies the blocks that either replica
 // has changed since their last common record, which package lineage finds. Roles, barriers, repairs and
 // scrubs are those of package mirror. test/models/lineage has a scenario for each ordering rule.
 package records

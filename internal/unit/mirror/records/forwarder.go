@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -28,7 +29,8 @@ const (
 
 // forwarder puts new records and copies into the stream, in an order that leaves each block's newest version last.
 type forwarder struct {
-	outbox *stream.Outbox
+	outbox  *stream.Outbox
+	getKeys func() (own, peer datahash.Key)
 
 	mutex    sync.Mutex
 	delivery delivery
@@ -71,7 +73,22 @@ func (f *forwarder) forwardRecord(record ring.Record) (finish func()) {
 			w.noteChange(store.GetChangeRange(change))
 		}
 	}
-	return func() { fillRecord(reservation, record) }
+	return func() { fillRecord(reservation, f.translateChecksums(record)) }
+}
+
+// translateChecksums returns record with the checksums that the secondary expects. A primary without a key may get one during the stream.
+func (f *forwarder) translateChecksums(record ring.Record) ring.Record {
+	ownKey, peerKey := f.getKeys()
+	if ownKey == peerKey && ownKey != datahash.NoKey {
+		return record
+	}
+	record.Changes = slices.Clone(record.Changes)
+	for index := range record.Changes {
+		if change := &record.Changes[index]; change.Kind == ring.ChangeWrite {
+			change.Checksum = ring.ComputeBlockChecksum(peerKey, change.Data[:base.BlockSize])
+		}
+	}
+	return record
 }
 
 func fillRecord(reservation stream.Reservation, record ring.Record) {

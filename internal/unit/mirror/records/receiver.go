@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -14,6 +15,8 @@ import (
 type Receiver struct {
 	Store store.Store
 	Log   store.RecordLog
+	// Key is that of the checksums in the records: the store's own, or datahash.NoKey.
+	Key datahash.Key
 	// ShouldInvalidate decides whether block, which the primary cannot read, must become unreadable here too.
 	ShouldInvalidate func(block base.DeviceRange, checksum uint32) (bool, error)
 
@@ -35,12 +38,26 @@ func (r *Receiver) ApplyRecord(message *stream.Message) error {
 				return err
 			}
 		}
+		if change.Kind == ring.ChangeWrite && r.Key == datahash.NoKey {
+			if change.Checksum, err = r.replaceCRC(change); err != nil {
+				return err
+			}
+		}
 		if isAccepted {
 			accepted = append(accepted, change)
 		}
 	}
 	record.Changes = accepted
 	return r.Log.AppendRecord(record)
+}
+
+// replaceCRC returns the store's own checksum for a write that has a CRC-32C.
+func (r *Receiver) replaceCRC(write ring.Change) (ring.Checksum, error) {
+	if !ring.HasCRC(write.Data, write.Checksum) {
+		return 0, fmt.Errorf("the block for offset %d does not have the CRC of its record", write.Block.Offset())
+	}
+	key, err := r.Store.GetHasher().PrepareWrite()
+	return ring.ComputeBlockChecksum(key, write.Data), err
 }
 
 // AnswerRequest returns the reply to request, once all records before it are applied. Later ones may be applied meanwhile.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -32,7 +33,7 @@ func describeSent(t *testing.T, initial delivery, send func(*forwarder)) (descri
 	conn, peerConn := net.Pipe()
 	own, peer := stream.NewCleartextTransport(stream.NewSocket(conn, nil), ""), stream.NewCleartextTransport(stream.NewSocket(peerConn, nil), "")
 	defer func() { require.NoError(t, errors.Join(own.Socket.Close(), peer.Socket.Close())) }()
-	f := &forwarder{outbox: stream.NewOutbox(own), delivery: initial, lastSent: 10}
+	f := &forwarder{outbox: stream.NewOutbox(own), delivery: initial, lastSent: 10, getKeys: func() (own, peer datahash.Key) { return 1, 1 }}
 	send(f)
 	f.outbox.Enqueue(stream.Message{Type: stream.TypeConfirm})
 	f.outbox.SendBacklog()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
@@ -36,6 +37,8 @@ const (
 	RepairSucceeded RepairOutcome = iota
 	// RepairFailedPeerUnproven says that the secondary may have another version, which it must not serve.
 	RepairFailedPeerUnproven
+	// RepairFailedChecksumAmbiguous is RepairFailedPeerUnproven for a block whose checksum cannot tell those versions apart.
+	RepairFailedChecksumAmbiguous
 	// RepairFailedPeerCurrent says that the secondary has the same version, and cannot read it either.
 	RepairFailedPeerCurrent
 )
@@ -50,6 +53,8 @@ type SenderOptions struct {
 	Call func(stream.Message) (stream.Message, error)
 	// RepairBlock is called for a corrupt block that is to be copied.
 	RepairBlock func(base.DeviceOffset) (RepairOutcome, error)
+	// GetKeys returns the checksum keys that the replicas exchanged in the hello.
+	GetKeys func() (own, peer datahash.Key)
 	// BytesPerSecond limits the copied data.
 	BytesPerSecond uint64
 	// CopiedBytes is raised by the copied data, and Offset to the address that a pass has reached.
@@ -74,7 +79,7 @@ type staleExtent struct {
 // NewSender returns a Sender that sends nothing until RunPass.
 func NewSender(options SenderOptions) *Sender {
 	return &Sender{
-		options: options, forwarder: forwarder{outbox: options.Outbox},
+		options: options, forwarder: forwarder{outbox: options.Outbox, getKeys: options.GetKeys},
 		limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), concurrentBatchCount*maxBatchSize),
 	}
 }

@@ -63,6 +63,9 @@ const (
 	TypeJoin
 	// typeBatch has messages as payload. In such a stream, all that the primary sends after the hello's reply is in batches. Their ids count from 1.
 	typeBatch
+
+	// TypeChecksumKey precedes the reply to a hello that has the primary's key. Its value is the key of the checksums that the secondary expects in records.
+	TypeChecksumKey
 )
 
 // keepsConnection is the value of a typeBatch if the next one follows on the same connection.

@@ -38,7 +38,7 @@ func (e *engine) appendRecordLocked(record Record) {
 	for index := range record.Changes {
 		change := &record.Changes[index]
 		number := cmp.Or(change.Number, record.Sequence, InitialSequence)
-		p, added := e.appendEntry(newEntry(change.Kind, change.Block, change.BlockCount, number, change.selectChecksum()))
+		p, added := e.appendEntry(newEntry(change.Kind, change.Block, change.BlockCount, number, change.selectChecksum(e.options.Hasher)))
 		if change.Kind == ChangeWrite {
 			e.copyToSlot(p, change.Data)
 		}
@@ -79,9 +79,9 @@ func (e *engine) indexNewChange(p position, added *entry) {
 	e.chargeChange(added)
 }
 
-func (c *Change) selectChecksum() Checksum {
+func (c *Change) selectChecksum(hasher *Hasher) Checksum {
 	if c.Kind == ChangeWrite && !hasRule(ruleKeepOriginalChecksum) {
-		return ComputeChecksum(c.Data)
+		return ComputeBlockChecksum(hasher.GetKey(), c.Data)
 	}
 	return c.Checksum
 }

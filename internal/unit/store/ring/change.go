@@ -31,12 +31,12 @@ func BlockAt(offset base.DeviceOffset) BlockNumber { return BlockNumber(offset /
 // Offset returns the start of the block.
 func (n BlockNumber) Offset() base.DeviceOffset { return base.DeviceOffset(n) * blockSize }
 
-// Checksum is the CRC-32C of a block.
+// Checksum is a result of ComputeBlockChecksum for guest data, and of ComputeChecksum for the store's own structures.
 type Checksum uint32
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// ComputeChecksum returns the Checksum of data.
+// ComputeChecksum returns the CRC-32C of data.
 func ComputeChecksum(data []byte) Checksum { return Checksum(crc32.Checksum(data, castagnoliTable)) }
 
 // ChangeKind says what a Change makes of its blocks. The values are stored.

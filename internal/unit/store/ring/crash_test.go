@@ -72,7 +72,7 @@ func (s *simulatedStore) tryAppend(kind ChangeKind, first BlockNumber, count int
 	}
 	for block := first; kind == ChangeWrite && block < first+BlockNumber(count); block++ {
 		data := fillSectors(make([]byte, blockSize), block.Offset(), uint32(record.Sequence))
-		record.Changes = append(record.Changes, Change{Kind: kind, Block: block, BlockCount: 1, Data: data, Checksum: ComputeChecksum(data)})
+		record.Changes = append(record.Changes, Change{Kind: kind, Block: block, BlockCount: 1, Data: data, Checksum: ComputeBlockChecksum(testKey, data)})
 	}
 	err := s.Append(record)
 	if err == nil {

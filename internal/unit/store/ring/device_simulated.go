@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 )
 
 // SimulatedDisk is a file system in memory with a volatile write cache, for tests. Creating a file and changing
@@ -22,6 +23,8 @@ type SimulatedDisk struct {
 	files map[string]*simulatedFile
 	// capacity is in blocks.
 	capacity int
+	// key stands for that in the manifest of a directory.
+	key datahash.Key
 }
 
 // AccessKind is the operation of a SimulatedAccess.
@@ -94,7 +97,20 @@ func (d *SimulatedDisk) RemoveFiles() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	clear(d.files)
+	d.key = datahash.NoKey
 	return nil
+}
+
+// NewHasher returns the Hasher of the store on the disk.
+func (d *SimulatedDisk) NewHasher() *Hasher {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return NewHasher(d.key, false, func(key datahash.Key) error {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.key = key
+		return nil
+	})
 }
 
 // IsEmpty reports whether the disk has no file.
@@ -108,7 +124,7 @@ func (d *SimulatedDisk) IsEmpty() bool {
 func (d *SimulatedDisk) KillProcess() *SimulatedDisk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	copied := &SimulatedDisk{files: map[string]*simulatedFile{}, capacity: d.capacity}
+	copied := &SimulatedDisk{files: map[string]*simulatedFile{}, capacity: d.capacity, key: d.key}
 	for name, file := range d.files {
 		copied.files[name] = &simulatedFile{copied, name, file.size, maps.Clone(file.cached), maps.Clone(file.durable)}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/crctrailer"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -31,7 +32,8 @@ func fillSectors(data []byte, offset base.DeviceOffset, version uint32) []byte {
 		clear(sector)
 		if version != 0 {
 			binary.LittleEndian.PutUint32(sector, version)
-			binary.LittleEndian.PutUint64(sector[base.SectorSize-8:], uint64(offset)^uint64(version))
+			binary.LittleEndian.PutUint64(sector[base.SectorSize-16:], uint64(offset)^uint64(version))
+			crctrailer.SetTrailer(sector)
 		}
 		offset += base.SectorSize
 	}

@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/datahash"
 )
 
 const (
 	// MaxSize is the largest capacity of a store, in bytes: 2 PiB, which is twice that of the largest unit.
 	MaxSize = blockSize << (64 - positionBits)
 )
+
+// testKey is for stores that hold no guest's data.
+const testKey datahash.Key = 1
 
 // directoryLockTimeout bounds the wait for the last writes of a killed process.
 const directoryLockTimeout = time.Minute
@@ -39,6 +44,8 @@ type Options struct {
 	SpaceLimit uint64
 	// SimulatedDisk, unless it is nil, replaces Directory.
 	SimulatedDisk *SimulatedDisk `json:"-"`
+	// Hasher has the key of the blocks' checksums. The caller stores it. Nil selects testKey.
+	Hasher *Hasher `json:"-"`
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 }

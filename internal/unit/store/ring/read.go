@@ -11,7 +11,7 @@ import (
 )
 
 // Reads below minDirectReadCount blocks use the page cache. Larger ones bypass it, so
-// that a scan evicts nothing and a scrub verifies the disk.
+// that a scan evicts nothing.
 const minDirectReadCount = 16
 
 // maxDiskReadCount bounds the reads that wait for a disk. Each occupies a thread, and may hold a direct buffer.
@@ -19,12 +19,13 @@ const maxDiskReadCount = 128
 
 var errNotCached = errors.New("block is not in the page cache")
 
-// readMode says whether a read may wait for the disk.
+// readMode says whether a read may use the disk, the page cache or both.
 type readMode uint8
 
 const (
 	readBlocking readMode = iota
 	readCachedOnly
+	readUncached
 )
 
 // location is where the current version of a block is.
@@ -53,6 +54,12 @@ var (
 func (e *engine) Read(buffer []byte, offset base.DeviceOffset) error {
 	return e.readSectors(buffer, offset, readBlocking)
 }
+
+func (e *engine) ReadUncached(buffer []byte, offset base.DeviceOffset) error {
+	return e.readSectors(buffer, offset, readUncached)
+}
+
+func (e *engine) GetHasher() *Hasher { return e.options.Hasher }
 
 func (e *engine) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 	return (len(buffer) < minDirectReadCount*blockSize || e.staging == nil) && e.readSectors(buffer, offset, readCachedOnly) == nil
@@ -115,7 +122,7 @@ func (e *engine) ReadVersions(buffer []byte, first BlockNumber, versions []Chang
 
 // readBlocks fills locations, and buffer unless it is nil, from first. A corrupt block is not an error of the call.
 func (r *blockReader) readBlocks(e *engine, buffer []byte, first BlockNumber, locations []location, mode readMode) error {
-	if mode == readBlocking {
+	if mode != readCachedOnly {
 		e.diskReadSemaphore <- struct{}{}
 		defer func() { <-e.diskReadSemaphore }()
 		e.readers.RLock()
@@ -140,8 +147,8 @@ func (r *blockReader) readBlocks(e *engine, buffer []byte, first BlockNumber, lo
 			}
 			found.file = nil
 		case found.file == nil:
-			found.verifyBlock(block, first+BlockNumber(index), nil)
-		case (len(locations) < minDirectReadCount || e.staging == nil) && e.readCachedBlock(block, found, mode):
+			found.verifyBlock(e.options.Hasher, block, first+BlockNumber(index), nil)
+		case (len(locations) < minDirectReadCount && mode != readUncached || e.staging == nil) && e.readCachedBlock(block, found, mode):
 			found.file = nil
 		default:
 			isComplete = false
@@ -157,8 +164,8 @@ func (r *blockReader) readBlocks(e *engine, buffer []byte, first BlockNumber, lo
 	return nil
 }
 
-func (l *location) verifyBlock(content []byte, block BlockNumber, readError error) {
-	if ComputeChecksum(content) != l.checksum {
+func (l *location) verifyBlock(hasher *Hasher, content []byte, block BlockNumber, readError error) {
+	if !hasher.IsIntact(content, l.checksum) {
 		l.err = &ChecksumError{Offset: block.Offset(), ReadError: readError}
 	}
 }
@@ -194,7 +201,7 @@ func (r *blockReader) loadVersions(e *engine, first BlockNumber, locations []loc
 	region, owner, page := first.region(), e.home.getShard(first), tablePage(r.page[:])
 	firstSector, endSector := first.indexInRegion()/tableEntriesPerSector, (first.indexInRegion()+len(locations)-1)/tableEntriesPerSector+1
 	sectors, offset := page[firstSector*base.SectorSize:endSector*base.SectorSize], region.tableOffset()+int64(firstSector)*base.SectorSize
-	isRead := owner.tables[0].tryReadAt(sectors, offset) || mode == readBlocking && owner.tables[0].readAt(sectors, offset) == nil
+	isRead := owner.tables[0].tryReadAt(sectors, offset) || mode != readCachedOnly && owner.tables[0].readAt(sectors, offset) == nil
 	var readError error
 	if !isRead || !region.getPageAddress().areSectorsCurrent(page, firstSector, endSector, record.position) {
 		if mode == readCachedOnly {
@@ -236,8 +243,8 @@ func (e *engine) readCachedBlock(block []byte, found *location, mode readMode) b
 	if !isRead && found.file == e.logFile && e.readbackCredit.Load() < maxReadbackCredit {
 		e.readbackCredit.Add(readbackPerMiss)
 	}
-	isRead = isRead || mode == readBlocking && found.file.readAt(block, found.offset) == nil
-	return isRead && ComputeChecksum(block) == found.checksum
+	isRead = isRead || mode != readCachedOnly && found.file.readAt(block, found.offset) == nil
+	return isRead && e.options.Hasher.IsIntact(block, found.checksum)
 }
 
 // readDirectBlocks reads the remaining blocks in one batch: those at home with one request, and those in the log beside it.
@@ -272,7 +279,7 @@ func readDirectBlocks(e *engine, buffer []byte, first BlockNumber, locations []l
 			source = logBlocks
 		}
 		copy(sliceBlock(buffer, index), sliceBlock(source, index))
-		found.verifyBlock(sliceBlock(buffer, index), first+BlockNumber(index), readError)
+		found.verifyBlock(e.options.Hasher, sliceBlock(buffer, index), first+BlockNumber(index), readError)
 	}
 }
 

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,6 +62,7 @@ func newCheckpoint() checkpoint {
 
 // openEngine recovers the store on source. The caller starts its goroutines.
 func openEngine(options Options, source device, mode recoveryMode) (*engine, error) {
+	options.Hasher = cmp.Or(options.Hasher, NewHasher(testKey, true, nil))
 	e := &engine{
 		options: options, device: source, diskReadSemaphore: make(chan struct{}, maxDiskReadCount),
 		destageRequests: make(signal, 1), sweepRequests: make(signal, 1), stopped: make(chan struct{}),

@@ -36,7 +36,8 @@ func (e *engine) relocateBlocks(relocations []relocation, writes []transfer) ([]
 	intact := relocations[:0]
 	for _, next := range relocations {
 		// Recovery would take a frame with a corrupt block for a torn one, and end the log there (rule 5e).
-		if ComputeChecksum(next.homeWrite.buffer) == next.change.checksum || !hasRule(ruleRelocateOnlyIntact) {
+		// It could take a torn frame for an intact one if the checksum is a CRC.
+		if e.options.Hasher.HasKeyedChecksum(next.homeWrite.buffer, next.change.checksum) || !hasRule(ruleRelocateOnlyIntact) {
 			intact = append(intact, next)
 		} else {
 			writes = append(writes, next.homeWrite)

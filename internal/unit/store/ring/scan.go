@@ -164,7 +164,7 @@ func (s *logScanner) scanNewFrames() error {
 
 func (s *logScanner) isPayloadIntact(header frameHeader) bool {
 	for index, logged := range header.entries {
-		if logged.kind() == ChangeWrite && ComputeChecksum(s.getSlot(header.start+1+position(index))) != logged.checksum {
+		if logged.kind() == ChangeWrite && !s.options.Hasher.IsIntact(s.getSlot(header.start+1+position(index)), logged.checksum) {
 			return false
 		}
 	}

@@ -25,6 +25,8 @@ type Store interface {
 	// Read fills buffer from offset. Unallocated sectors read as zeros. A
 	// block that fails its checksum gives a *ChecksumError.
 	Read(buffer []byte, offset base.DeviceOffset) error
+	// ReadUncached is Read that bypasses the page cache, and so verifies the disk.
+	ReadUncached(buffer []byte, offset base.DeviceOffset) error
 	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
 	// ReadVersions fills versions with the current version of each block from first. Their Data is
@@ -32,6 +34,8 @@ type Store interface {
 	// have, or with MaxSequence if those are lost too. With a nil buffer, no data is verified, and
 	// an entry that cannot be read gives a *ChecksumError. The Number of a rebuilt entry is only an upper bound.
 	ReadVersions(buffer []byte, first BlockNumber, versions []Change) error
+	// GetHasher returns Options.Hasher.
+	GetHasher() *Hasher
 	// Prefetch announces partial writes to extents, which need not be valid. It has no other effect than on speed.
 	Prefetch(extents []base.DeviceRange)
 	// AllocationStatus describes a non-empty prefix of extent, which must not be empty.

@@ -26,7 +26,7 @@ func newWideStore(t *testing.T) *simulatedStore {
 func (s *simulatedStore) saveEachRegion(version uint32) {
 	for offset := base.DeviceOffset(0); offset < wideRegionCount*regionSize; offset += regionSize {
 		data := fillSectors(make([]byte, blockSize), offset, version)
-		change := Change{Kind: ChangeWrite, BlockCount: 1, Block: BlockAt(offset), Data: data, Checksum: ComputeChecksum(data)}
+		change := Change{Kind: ChangeWrite, BlockCount: 1, Block: BlockAt(offset), Data: data, Checksum: ComputeBlockChecksum(testKey, data)}
 		require.NoError(s.t, s.Append(Record{Changes: []Change{change}}))
 	}
 	syncStore(s.t, s)

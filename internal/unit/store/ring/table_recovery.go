@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -86,13 +87,26 @@ func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page 
 			checksums[index] = page.getVersion(index).checksum
 		}
 	}
-	readError = e.computeHomeChecksums(region, &unknown, checksums)
-	isRebuilt = readError == nil && (checksums.computeDigest() == record.digest || !hasRule(ruleVerifyRebuiltPage))
-	if !isRebuilt && (checksums.correctOne(record.checksumSummary, &unknown) || mirror != nil && checksums.correctFromMirror(record, &unknown, mirror)) {
+	candidates, readError := e.computeHomeChecksums(region, &unknown, checksums)
+	selectCandidate := func(isProven func(*candidateChecksums) bool) bool {
+		index := slices.IndexFunc(candidates, isProven)
+		if index >= 0 {
+			checksums = &candidates[index].regionChecksums
+		}
+		return index >= 0
+	}
+	isRebuilt = readError == nil && selectCandidate(func(c *candidateChecksums) bool {
+		return c.computeDigest() == record.digest || !hasRule(ruleVerifyRebuiltPage)
+	})
+	if !isRebuilt && (selectCandidate(func(c *candidateChecksums) bool { return c.correctOne(record.checksumSummary, &unknown) }) ||
+		selectCandidate(func(c *candidateChecksums) bool { return c.mixFunctions(record, &unknown, candidates) }) ||
+		mirror != nil && selectCandidate(func(c *candidateChecksums) bool {
+			return c.correctFromMirror(c.key, record, &unknown, mirror, maxTrialCount)
+		})) {
 		isRebuilt = true
 		e.markDamaged(region)
 	}
-	areRecentProven := !isRebuilt && checksums.proveRecent(&record.recent, unknown)
+	areRecentProven := !isRebuilt && selectCandidate(func(c *candidateChecksums) bool { return c.proveRecent(&record.recent, unknown) })
 	for index := range BlocksPerRegion {
 		switch {
 		case !lost.hasSector(index / tableEntriesPerSector):
@@ -142,21 +156,25 @@ func (e *engine) findLoggedChecksums(region regionNumber, reflected position) (c
 	return checksums, changed
 }
 
-// computeHomeChecksums sets the checksums of the selected blocks of region.
-func (e *engine) computeHomeChecksums(region regionNumber, selected *blockSet, checksums *regionChecksums) error {
+// computeHomeChecksums returns known with the checksums of the selected blocks of region, once for each function that the store has used.
+func (e *engine) computeHomeChecksums(region regionNumber, selected *blockSet, known *regionChecksums) (candidates []*candidateChecksums, err error) {
 	buffer := newAlignedBuffer(regionSize)
 	var reads []transfer
 	for first, count := range selected.listRuns() {
 		offset := (region.firstBlock() + BlockNumber(first)).homeOffset()
 		reads = append(reads, transfer{file: e.home.getOwner(region).data, offset: offset, buffer: buffer[first*blockSize:][:count*blockSize]})
 	}
-	err := getFirstError(readWithRetry(e.device, reads))
-	for index := range BlocksPerRegion {
-		if selected.hasBlock(index) {
-			checksums[index] = ComputeChecksum(sliceBlock(buffer, index))
+	err = getFirstError(readWithRetry(e.device, reads))
+	for _, key := range e.options.Hasher.ListKeys() {
+		candidate := &candidateChecksums{*known, key}
+		for index := range BlocksPerRegion {
+			if selected.hasBlock(index) {
+				candidate.regionChecksums[index] = ComputeBlockChecksum(key, sliceBlock(buffer, index))
+			}
 		}
+		candidates = append(candidates, candidate)
 	}
-	return err
+	return candidates, err
 }
 
 func (e *engine) markDamaged(region regionNumber) {

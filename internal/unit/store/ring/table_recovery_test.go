@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -70,7 +71,7 @@ func TestMirrorCorrectsChecksumsOnlyToTheRecordedOnes(t *testing.T) {
 			if !test.isCorrected {
 				expected = own
 			}
-			require.Equal(t, own.correctFromMirror(&record, &record.allocated, &mirror), test.isCorrected)
+			require.Equal(t, own.correctFromMirror(datahash.NoKey, &record, &record.allocated, &mirror, maxTrialCount), test.isCorrected)
 			require.Equal(t, own, expected)
 		})
 	}

@@ -3,10 +3,28 @@ package ring
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/fencefs/fencefs/internal/datahash"
 )
 
 // maxTrialCount bounds a search to about half a second. It covers any 3 damaged blocks, and any number if at most 53 blocks differ.
 const maxTrialCount = 1 << 21
+
+// maxMixedTrialCount is lower, because each read of a lost entry repeats that search. It covers 44 blocks, which is more than one sector has.
+const maxMixedTrialCount = 1 << 12
+
+// candidateChecksums are those of a region if all of its lost entries were computed with key.
+type candidateChecksums struct {
+	regionChecksums
+	key datahash.Key
+}
+
+// mixFunctions corrects c if some suspects have the function of another of candidates.
+func (c *candidateChecksums) mixFunctions(record *regionRecord, suspects *blockSet, candidates []*candidateChecksums) bool {
+	return slices.ContainsFunc(candidates, func(other *candidateChecksums) bool {
+		return other != c && c.correctFromMirror(c.key, record, suspects, &other.regionChecksums, maxMixedTrialCount)
+	})
+}
 
 // substitution is a set of blocks that take a mirror's checksums.
 type substitution struct {
@@ -40,9 +58,9 @@ func (b *substitutionBasis) getPivot(s substitution) *substitution {
 
 // correctFromMirror gives some suspects the checksums of mirror, so that c has the parity and the digest of record.
 // Where the two differ, either this copy is damaged or the mirror's is outdated, and only the digest tells which.
-func (c *regionChecksums) correctFromMirror(record *regionRecord, suspects *blockSet, mirror *regionChecksums) (isCorrected bool) {
+func (c *regionChecksums) correctFromMirror(key datahash.Key, record *regionRecord, suspects *blockSet, mirror *regionChecksums, trialCount int) (isCorrected bool) {
 	var differing []int
-	zerosChecksum, unreadableChecksum := ComputeChecksum(make([]byte, blockSize)), ComputeChecksum(markUnreadable(make([]byte, blockSize)))
+	zerosChecksum, unreadableChecksum := ComputeBlockChecksum(key, make([]byte, blockSize)), ComputeBlockChecksum(key, markUnreadable(make([]byte, blockSize)))
 	for index := range BlocksPerRegion {
 		switch {
 		case !suspects.hasBlock(index) || c[index] == mirror[index]:
@@ -62,7 +80,7 @@ func (c *regionChecksums) correctFromMirror(record *regionRecord, suspects *bloc
 
 	// The parity is linear, so Gaussian elimination gives one substitution that has it, and those that keep it.
 	var basis substitutionBasis
-	search := substitutionSearch{own: c, mirror: mirror, digest: record.digest}
+	search := substitutionSearch{own: c, mirror: mirror, digest: record.digest, remainingTrialCount: trialCount}
 	for _, index := range differing {
 		single := substitution{difference: c[index] ^ mirror[index]}
 		single.blocks.addBlock(index)
@@ -83,19 +101,19 @@ type substitutionSearch struct {
 	own, mirror *regionChecksums
 	digest      uint64
 	// neutral are the substitutions that do not change the parity.
-	neutral    []substitution
-	trialCount int
+	neutral             []substitution
+	remainingTrialCount int
 }
 
 // tryCombinations combines start with each count elements of neutral[first:], and applies the first result that has the digest.
 func (s *substitutionSearch) tryCombinations(start substitution, first, count int) (isFound bool) {
 	if count > 0 {
-		for index := first; index+count <= len(s.neutral) && s.trialCount < maxTrialCount && !isFound; index++ {
+		for index := first; index+count <= len(s.neutral) && s.remainingTrialCount > 0 && !isFound; index++ {
 			isFound = s.tryCombinations(start.combine(s.neutral[index]), index+1, count-1)
 		}
 		return isFound
 	}
-	s.trialCount++
+	s.remainingTrialCount--
 	trial := *s.own
 	for wordIndex, word := range start.blocks {
 		for ; word != 0; word &= word - 1 {

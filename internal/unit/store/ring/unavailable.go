@@ -23,6 +23,8 @@ func (s unavailableStore) Statistics() Statistics {
 
 func (s unavailableStore) Size() uint64                                     { return s.options.Size }
 func (s unavailableStore) Read([]byte, base.DeviceOffset) error             { return s.err }
+func (s unavailableStore) ReadUncached([]byte, base.DeviceOffset) error     { return s.err }
+func (s unavailableStore) GetHasher() *Hasher                               { return s.options.Hasher }
 func (unavailableStore) TryRead([]byte, base.DeviceOffset) bool             { return false }
 func (s unavailableStore) ReadVersions([]byte, BlockNumber, []Change) error { return s.err }
 func (unavailableStore) Prefetch([]base.DeviceRange)                        {}

@@ -149,12 +149,13 @@ func (b *writeBatch) deallocatePiece(piece, extent base.DeviceRange) (base.Devic
 	}
 }
 
-func (b *writeBatch) writePiece(data []byte, offset base.DeviceOffset) (err error) {
-	if len(data) < blockSize {
+func (b *writeBatch) writePiece(data []byte, offset base.DeviceOffset) error {
+	key, err := b.store.GetHasher().PrepareWrite()
+	if err == nil && len(data) < blockSize {
 		data, err = b.mergeSectors(data, offset)
 	}
 	for block := BlockAt(offset); err == nil && len(data) > 0; block, data = block+1, data[blockSize:] {
-		err = b.addChange(Change{Kind: ChangeWrite, BlockCount: 1, Checksum: ComputeChecksum(data[:blockSize]), Block: block, Data: data[:blockSize]})
+		err = b.addChange(Change{Kind: ChangeWrite, BlockCount: 1, Checksum: ComputeBlockChecksum(key, data[:blockSize]), Block: block, Data: data[:blockSize]})
 	}
 	return err
 }

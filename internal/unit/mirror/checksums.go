@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/unit/store"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
+)
+
+// The replicas tell each other their checksum keys in the hello. A secondary without one takes the primary's,
+// so they differ only beside release 0.4.0 or earlier, which has none, or if both stores got one before they met.
+//
+// A block from such a release keeps its CRC-32C, which identifies no version. A copy with that CRC
+// counts only if the peer is also known to have had the version.
+
+// initializeKey returns the store's key, or datahash.NoKey if it cannot be saved. The next write reports that failure.
+func (v *Volume) initializeKey(proposed datahash.Key) datahash.Key {
+	hasher := v.store.GetHasher()
+	_ = hasher.InitializeKey(proposed)
+	return hasher.GetKey()
+}
+
+// recordCommonCounter is called while the peer has all of this replica's data.
+// With a key, the store adds no version with a CRC, so the first such time covers them all.
+func (v *Volume) recordCommonCounter() error {
+	if hasher := v.store.GetHasher(); !hasher.HasCRCBlocks() || hasher.GetKey() == datahash.NoKey || v.options.Owner.GetCommonCounter() != 0 {
+		return nil
+	}
+	return v.options.Owner.SetCommonCounter(v.store.FlushCounter())
+}
+
+// checkCommonCounter precedes a resynchronization, which can raise peerCounter while the peer still lacks data.
+func (v *Volume) checkCommonCounter(peerCounter base.FlushCounter) error {
+	if peerCounter >= v.options.Owner.GetCommonCounter() {
+		return nil
+	}
+	return v.options.Owner.SetCommonCounter(0)
+}
+
+func (v *Volume) getPeerHistory(link *link, offset base.DeviceOffset) store.PeerHistory {
+	peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.PeerName, offset)}
+	peer.HasCRCVersions = v.options.Owner.GetCommonCounter() != 0 || peer.HasVersionOfOpen && !v.store.GetHasher().HasWrittenCRC()
+	return peer
+}
+
+// checkVersion fails unless content, which is empty if the secondary cannot read it, is the last version of the block at offset.
+//
+// Invariant: a repair never changes what a block holds. A secondary that is not in sync may lack a saved write or have
+// an unflushed one of a fenced host, so the history of the pair never suffices: the store must also recognize the content.
+func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffset) error {
+	peer := v.getPeerHistory(link, offset)
+	if len(content) != base.BlockSize {
+		if v.store.GetHasher().HasCRCBlocks() && !peer.HasCRCVersions {
+			return errAmbiguousChecksum
+		}
+		return errUnprovenCopy
+	}
+	if isMatch, err := v.store.MatchesChecksum(content, offset, peer); isMatch || err != nil {
+		return err
+	}
+	switch checksum, err := v.store.GetChecksum(offset); {
+	case err != nil || checksum == store.UnknownChecksum:
+	case link.peerKey != datahash.NoKey && link.peerKey.ComputeHash(content) == checksum: // The peer stored it here, as the primary.
+		return nil
+	case ring.HasCRC(content, ring.Checksum(checksum)):
+		return errAmbiguousChecksum
+	}
+	return errUnprovenCopy
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/crctrailer"
+	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/store/ring"
+)
+
+// previousManifestVersion is the newest that releases 0.3.0 and 0.4.0 read.
+const previousManifestVersion = 2
+
+func newTrailedBlock(value byte) []byte {
+	return crctrailer.SetTrailer(bytes.Repeat([]byte{value}, blockSize))
+}
+
+func requireBlock(t *testing.T, store Store, number blockNumber, expected []byte) {
+	t.Helper()
+	actual := make([]byte, blockSize)
+	require.NoError(t, store.ReadUncached(actual, number.offset()))
+	require.Equal(t, bytes.Equal(actual, expected), true)
+}
+
+func matchesChecksum(t *testing.T, store Store, number blockNumber, content []byte, peer PeerHistory) bool {
+	t.Helper()
+	isMatch, err := store.MatchesChecksum(content, number.offset(), peer)
+	require.NoError(t, err)
+	return isMatch
+}
+
+// createCRCStore leaves a store of an earlier release, whose block 0 has content. It writes as a full one does, without a key.
+func createCRCStore(t *testing.T, options Options, content []byte) {
+	withStore(t, options, func(Store) {})
+	options.Logger = slog.New(slog.DiscardHandler)
+	options.hasher = ring.NewHasher(datahash.NoKey, true, func(datahash.Key) error { return ErrNoSpace })
+	store, err := openEngine(options, options.Size)
+	require.NoError(t, err)
+	require.NoError(t, store.Write(content, 0))
+	require.NoError(t, store.Close())
+	require.NoError(t, atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), previousManifestVersion, manifest{Engine: options.Engine, Size: options.Size}, 0o600))
+}
+
+func TestChecksumTellsVersionsWithEqualCRCApart(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		withStore(t, options, func(store Store) {
+			require.NoError(t, store.Write(newTrailedBlock(2), 0))
+			require.NoError(t, NewFaultInjector(store).CorruptBlock(0))
+			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(1), PeerHistory{HasCRCVersions: true}), false)
+			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(2), PeerHistory{}), true)
+		})
+	})
+}
+
+func TestCRCOfAnEarlierReleaseIsReadableButProvesNoVersion(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		createCRCStore(t, options, newTrailedBlock(1))
+		withStore(t, options, func(store Store) { require.NoError(t, store.Write(newTrailedBlock(2), blockSize)) })
+		withStore(t, options, func(store Store) {
+			for number := range blockNumber(2) {
+				requireBlock(t, store, number, newTrailedBlock(byte(1+number)))
+				require.NoError(t, NewFaultInjector(store).CorruptBlock(number.offset()))
+			}
+			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(1), PeerHistory{}), false)
+			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(1), PeerHistory{HasCRCVersions: true}), true)
+			require.Equal(t, matchesChecksum(t, store, 1, newTrailedBlock(1), PeerHistory{HasCRCVersions: true}), false)
+		})
+	})
+}
+
+func TestOpenedStoreIsRefusedByEarlierReleases(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		createCRCStore(t, options, newTrailedBlock(1))
+		withStore(t, options, func(Store) {})
+		_, err := atomicfile.ReadJSON(filepath.Join(options.Directory, manifestFileName), previousManifestVersion, new(manifest))
+		require.Equal(t, err != nil && strings.Contains(err.Error(), "upgrade fencefs"), true)
+	})
+}
+
+func TestKeySurvivesTheCorruptionOfAllButOneCopy(t *testing.T) {
+	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
+		withStore(t, options, func(store Store) { require.NoError(t, store.Write(newTrailedBlock(1), 0)) })
+		names := append([]string{manifestFileName}, keyFileNames[:]...)
+		corruptFiles := func(intactName string) {
+			for _, name := range names {
+				if name != intactName {
+					require.NoError(t, os.WriteFile(filepath.Join(options.Directory, name), []byte("{"), 0o600))
+				}
+			}
+		}
+		for _, intactName := range names {
+			corruptFiles(intactName)
+			withStore(t, options, func(store Store) { requireBlock(t, store, 0, newTrailedBlock(1)) })
+		}
+		corruptFiles("")
+		_, err := Open(options)
+		require.ErrorIs(t, err, atomicfile.ErrCorrupt)
+	})
+}

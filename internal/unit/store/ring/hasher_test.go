@@ -1,0 +1,72 @@
+package ring
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/crctrailer"
+	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/require"
+)
+
+func newTrailedBlock(value byte) []byte {
+	return crctrailer.SetTrailer(bytes.Repeat([]byte{value}, blockSize))
+}
+
+// A power loss has kept the header of a frame, and the earlier content of its data slot.
+func TestTornFrameIsRejectedAlthoughItsSlotHasTheSameCRC(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	for _, value := range []byte{1, 2} {
+		require.NoError(t, s.Write(newTrailedBlock(value), 0))
+		syncStore(t, s)
+	}
+	s.mutex.Lock()
+	p, _ := s.log.findChange(0)
+	offset := s.log.segments.getOffset(p)
+	s.mutex.Unlock()
+	disk := s.disk.KillProcess()
+	disk.damageBlock(logFileName, offset/blockSize, func(content []byte) { copy(content, newTrailedBlock(3)) })
+	recovered, err := Open(Options{Size: s.Size(), SimulatedDisk: disk, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	actual := make([]byte, blockSize)
+	require.NoError(t, recovered.Read(actual, 0))
+	require.Equal(t, actual[0], 1)
+	require.NoError(t, recovered.Close())
+}
+
+// saveTrailedBlocks writes blocks 0 to len(keys) - 1 home, each with the checksum of its key.
+func (s *simulatedStore) saveTrailedBlocks(keys []datahash.Key) {
+	var record Record
+	for index, key := range keys {
+		data := newTrailedBlock(byte(index))
+		record.Changes = append(record.Changes, Change{Kind: ChangeWrite, Block: BlockNumber(index), BlockCount: 1, Data: data, Checksum: ComputeBlockChecksum(key, data)})
+	}
+	require.NoError(s.t, s.Append(record))
+	syncStore(s.t, s)
+	s.destageAll()
+}
+
+func TestLostTableIsRebuiltWithEitherFunction(t *testing.T) {
+	t.Parallel()
+	for _, keys := range [][]datahash.Key{
+		slices.Repeat([]datahash.Key{datahash.NoKey}, BlocksPerRegion),
+		slices.Repeat([]datahash.Key{datahash.NoKey, testKey}, 22),
+	} {
+		s := newSimulatedStore(t)
+		s.saveTrailedBlocks(keys)
+		s.damagePages(tableFileNames[:], zeroBytes)
+		require.Equal(t, len(s.listCorruptBlocks()), 0)
+	}
+}
+
+func TestRebuiltTableRejectsAnOutdatedBlockWithTheSameCRC(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveTrailedBlocks(slices.Repeat([]datahash.Key{testKey}, 8))
+	s.damagePages(tableFileNames[:], zeroBytes)
+	s.disk.damageBlock(homeFileName, 3, func(content []byte) { copy(content, newTrailedBlock(100)) })
+	require.Equal(t, slices.Equal(s.listCorruptBlocks(), []BlockNumber{3}), true)
+}

@@ -1,0 +1,48 @@
+# Keyed hashes instead of CRCs
+
+**Problem.** Recovery, repairs and the in-place engine took an equal CRC-32C for equal data. A CRC is linear: all versions of a block that contains its own CRC have one CRC, and ext4's
+superblock and extent blocks are such blocks. A model tester lost saved data in five ways. No fault test had seen that, because all test data was pseudorandom.
+
+## The function
+
+| Option | ns per cached 4 KiB | Verdict |
+|---|--:|---|
+| CRC-32C, seeded or with the address | 198-221 | The seed cancels out |
+| XXH3 with a fixed seed | 81-92 | A guest can search for any 32-bit value |
+| **XXH3 with a secret seed** | 81-92 | Chosen |
+| HighwayHash, keyed | 383 on a Xeon, where CRC-32C takes 173 | A MAC, at over twice the cost |
+| SHA-256 | 2,910 there | As much as the rest of a write |
+
+The first three are from `go test ./internal/datahash -bench Block -count 3`, on a busy AMD EPYC. XXH3 is no MAC, but a guest sees no hash, and so cannot test a guess.
+The fields keep their 32 bits. Any wrong block now passes with a chance of 2^-32, or 2^-31 in an upgraded store; a CRC detected every small error.
+
+## The key
+
+| Option | Verdict |
+|---|---|
+| One for the cluster, from the leader | A store is opened before any leader calls, a standalone unit has none, and the secret can be replaced |
+| Derived from the CA certificate | That is not a secret |
+| One for each store, always translated | The secondary hashes each block, and two replicas that cannot read a block cannot compare their checksums |
+| **Drawn at the first write or stream; a secondary without one takes the primary's** | Chosen. Nearly every pair has one key, and needs no cluster version |
+
+A peer of an earlier release counts as having "no key", for which the checksum is the CRC. So one translation serves mixed releases and different keys. It costs the primary a second checksum for each block,
+and the secondary of an old primary two. The key is stored three times, because its loss is that of all data.
+
+## Older blocks
+
+An entry does not say which function it has, so an upgraded store tries both: reading an older block costs both. Rewriting them all was rejected: it writes the whole unit once more, and does not help during the upgrade,
+which is when replicas are out of sync. Refusing every CRC as proof was rejected too: the comparison after a replica's upgrade would lose each corrupt block that it finds.
+
+A CRC therefore counts together with the peer's history. An entry with a CRC has not changed since the store got its key, so a peer that has been in sync since then has had that version.
+The replica records the flush counter of that moment, and forgets it when it sees a peer with a lower one.
+
+What remains, for blocks that an earlier release wrote:
+
+- After a crash, the replicas can differ in an *unflushed* write of that block with the same CRC. If the block is corrupt before the resynchronization reaches it, the repair takes the peer's side. No saved write is lost.
+- The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
+- If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more.
+
+## Tests
+
+Each sector of `bench`, of the virtual-time cluster and of the ring's tests now ends with its own CRC-32C, so all their blocks have one CRC.
+That slows the generator: `BenchmarkRecordWrite` of `internal/history` went from 333-454 ns to 616-693 ns for 4 KiB, on a busy machine.
