@@ -160,6 +160,11 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 
 	applier := applier{volume: v, outbox: stream.NewOutbox(transport)}
 	applier.damagedBlocks.addRanges(v.store.ListDamagedRanges()...)
+	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
+	if transport.IsSpread {
+		merger := s.startMerger(transport)
+		applier.outbox.Reader, acceptance.Offset = merger.Reader, base.DeviceOffset(merger.ID)
+	}
 	go applier.outbox.RunSender(nil) // Its heartbeats keep the stream open while a key is saved.
 	recordKey := datahash.NoKey
 	if primary.ChecksumKey == nil {
@@ -167,11 +172,6 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 	} else {
 		recordKey = v.initializeKey(*primary.ChecksumKey)
 		applier.outbox.Enqueue(stream.Message{Type: stream.TypeChecksumKey, Value: uint64(recordKey)})
-	}
-	acceptance := stream.Message{ID: hello.ID, Value: uint64(v.store.FlushCounter())}
-	if transport.IsSpread {
-		merger := s.startMerger(transport)
-		applier.outbox.Reader, acceptance.Offset = merger.Reader, base.DeviceOffset(merger.ID)
 	}
 	if transport.CarriesRecords {
 		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), Key: recordKey, ShouldInvalidate: v.shouldInvalidate}
