@@ -22,7 +22,7 @@ const (
 // layers assigns every directory tree to a layer, lowest first.
 // A package imports only from its own layer and lower ones.
 var layers = []struct{ name, trees string }{
-	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/cpucache internal/eventloop internal/fairness internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/throttle internal/wait internal/yield"},
+	{"utility", "internal/aesgcm internal/atomicfile internal/base internal/block internal/bootid internal/cpucache internal/crctrailer internal/datahash internal/eventloop internal/fairness internal/mutation internal/netfault internal/pathmtu internal/pki internal/rawsocket internal/throttle internal/wait internal/yield"},
 	{"wire", "internal/iscsi internal/nbd internal/nfs internal/oncrpc internal/scsi internal/vhostuser internal/virtio"},
 	{"library", "client internal/extentio internal/history internal/metadata internal/replication internal/retention"},
 	{"node support", "api internal/admin internal/config internal/daemon"},
@@ -34,7 +34,7 @@ var layers = []struct{ name, trees string }{
 // restrictions narrow the layers: importers use nothing in forbidden, except what is in allowed.
 var restrictions = []struct{ reason, importers, forbidden, allowed string }{
 	{"the state machine has no wire format and no I/O", "internal/metadata", "client internal", "internal/base internal/metadata internal/mutation"},
-	{"the checker is independent of what it checks", "internal/history", "client internal", "internal/base"},
+	{"the checker is independent of what it checks", "internal/history", "client internal", "internal/base internal/crctrailer"},
 	{"a unit links no other node's code", "internal/unit", "client internal/agent internal/metadata internal/server", ""},
 	{"a host reaches other nodes only over the network", "client internal/agent", "internal/metadata internal/replication internal/server internal/unit", ""},
 	{"a server reaches other nodes only over the network", "internal/server", "client internal/agent internal/unit", "internal/unit/control"},
