@@ -132,10 +132,10 @@ func delayPreempt(s *scenario) { interruptFence(s, s.waitUnlessBlocked) }
 
 // interruptFence calls interrupt while a fence is logged and its preempt has not reached the unit.
 func interruptFence(s *scenario, interrupt func(takeover completion)) {
-	holder := s.openOnAgent(testImage)
+	holder, host := s.openOnAgent(testImage), s.dialLoggedInHost()
 	resumeHolder := s.injectFault(workload.PauseHost, s.Agents[0])
 	s.proxyGate.Hold()
-	successor, takeover := s.startTakeover(testImage, holder, nextBlocks)
+	successor, takeover := s.startTakeoverOnHost(host, testImage, holder, nextBlocks)
 	s.waitForPendingFence()
 	interrupt(takeover)
 	s.proxyGate.Release()
@@ -153,7 +153,7 @@ func delayMediatedWrite(s *scenario) {
 func takeImageDuringMediatedWrite(s *scenario) attachment {
 	holder := s.openOnNewHost(testImage, client.Config{DisableDirectIO: true, HoldTimeout: -1})
 	s.waitFor(holder.startSave(firstBlock, nextBlocks))
-	successor := s.openDestination(testImage)
+	successor := s.openOnHost(s.dialLoggedInHost(), testImage, client.OpenOptions{Incoming: true})
 	s.journal.Depose(holder.Handle())
 	s.proxyGate.Hold()
 	expectedBytes := s.proxiedBytes.Load() + int64(nextBlocks.GranuleCount)*4096

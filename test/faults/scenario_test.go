@@ -203,6 +203,21 @@ func (s *scenario) dialNewHost(settings client.Config) *client.Client {
 	return host
 }
 
+// dialLoggedInHost returns a new host that has a session with the first unit, and keeps it through an image of its own.
+// Once proxyGate has held a request of the leader for 600 ms, the leader gives no host the parameters of a first login there.
+func (s *scenario) dialLoggedInHost() *client.Client {
+	const ownImage history.ImageID = 100
+	s.CreateImage(ownImage.String(), config.MiB)
+	testcluster.CallAdmin(s.Cluster, admin.RelocateImage, admin.RelocateImageRequest{Name: ownImage.String(), Unit: s.Units[0].Unit})
+	host := s.dialNewHost(client.Config{})
+	own := s.openOnHost(host, ownImage, client.OpenOptions{})
+	testcluster.WaitUntil(s.t, "the host has written directly to the first unit", func() bool {
+		s.waitFor(own.startSave(firstBlock))
+		return host.Statistics().DirectWriteBytes > 0
+	})
+	return host
+}
+
 func (s *scenario) openOnNewHost(image history.ImageID, settings client.Config) attachment {
 	return s.openWithOptions(image, settings, client.OpenOptions{})
 }
@@ -212,9 +227,13 @@ func (s *scenario) openDestination(image history.ImageID) attachment {
 }
 
 func (s *scenario) openWithOptions(image history.ImageID, settings client.Config, options client.OpenOptions) attachment {
+	return s.openOnHost(s.dialNewHost(settings), image, options)
+}
+
+func (s *scenario) openOnHost(host *client.Client, image history.ImageID, options client.OpenOptions) attachment {
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
-	file, err := s.dialNewHost(settings).Open(ctx, image.String(), options)
+	file, err := host.Open(ctx, image.String(), options)
 	s.requireSuccess(err)
 	return s.newAttachment(image, load.FileDevice{File: file})
 }
@@ -229,7 +248,11 @@ func (s *scenario) injectFault(action workload.Action, victim *localcluster.Node
 // startTakeover makes a new host open image and save span, while holder cannot return its layout.
 // The open waits for the holder's fence, so the successor is usable only after the completion.
 func (s *scenario) startTakeover(image history.ImageID, holder attachment, span history.Span) (attachment, completion) {
-	host, device := s.dialNewHost(client.Config{}), new(load.FileDevice)
+	return s.startTakeoverOnHost(s.dialNewHost(client.Config{}), image, holder, span)
+}
+
+func (s *scenario) startTakeoverOnHost(host *client.Client, image history.ImageID, holder attachment, span history.Span) (attachment, completion) {
+	device := new(load.FileDevice)
 	successor := s.newAttachment(image, device)
 	s.takeovers = append(s.takeovers, history.Takeover{Image: image, OldEpoch: holder.epoch, NewEpoch: successor.epoch})
 	return successor, startRequest(func() (err error) {
