@@ -58,7 +58,7 @@ func testUnfitUnitsAreRefused(t *testing.T, machine lioMachine) {
 	}
 	null := &lioTarget{machine: machine, name: "null", backstore: "rd_mcp_0", control: "rd_pages=8192,rd_nullio=1"}
 	require.NoError(t, null.start())
-	requireRefusal("", null.getURL(), "--overwrite")
+	requireRefusal("invalid argument: target", null.getURL(), "--overwrite")
 
 	target := machine.newFileTarget("used", 32)
 	require.NoError(t, target.start())

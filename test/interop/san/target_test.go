@@ -23,6 +23,9 @@ func startLIO(t *testing.T) lioMachine {
 		Programs: []string{"dmsetup"},
 	}), guest.Options{MemoryMiB: 2048})
 	machine.Runf("mount -t configfs configfs /sys/kernel/config; mkdir -p /var/target/pr /etc/target/pr")
+	// QEMU drops a SYN whose ARP request is unanswered for 1 s, and repeats it only after a login's timeout.
+	// So it learns the guest's address from the guest's own request, and the guest answers none, which proves that.
+	machine.Runf("echo 8 > /proc/sys/net/ipv4/conf/eth0/arp_ignore; ping -c 1 -W 600 %s", guest.HostAddress)
 	var output string
 	for _, command := range []string{"hostfwd_add tcp:127.0.0.1:0-10.0.2.15:3260", "info usernet"} {
 		require.NoError(t, machine.Execute("human-monitor-command", map[string]string{"command-line": command}, &output))
