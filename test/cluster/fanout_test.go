@@ -34,7 +34,6 @@ func (image *Image) takeOverAndSave(host *Host) *Guest {
 
 func TestTakeoverDoesNotWaitALeaseForAUnitThatIsDown(t *testing.T) {
 	MarkParallel(t)
-	const maxTakeoverTime = 2500 * time.Millisecond // recall_timeout is 2 s.
 	for replicaCount := 1; replicaCount <= 2; replicaCount++ {
 		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
 			MarkParallel(t)
