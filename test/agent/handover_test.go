@@ -61,20 +61,26 @@ func TestClientWithoutReconnectionOutlivesAgentRestartsUnderLoad(t *testing.T) {
 func TestHandoverKeepsRequestsThatAnOutageDelays(t *testing.T) {
 	cluster, agent, guest := startAttachedCluster(t)
 	expected, actual := bytes.Repeat([]byte{7}, 4096), make([]byte, 4096)
-	require.NoError(t, startTransfer(guest, nbd.CommandWrite, 0, expected)())
+	require.NoError(t, startTransfer(guest, nbd.CommandWrite, 0, actual)())
+	require.NoError(t, startTransfer(guest, nbd.CommandFlush, 0, nil)())
 	for _, unit := range cluster.Units {
 		require.NoError(t, unit.Pause())
 	}
-	waitForFlush := startTransfer(guest, nbd.CommandFlush, 0, nil)
+	require.NoError(t, startTransfer(guest, nbd.CommandWrite, 0, expected)()) // Before the pause, the agent could save it by itself.
+	flushResult := make(chan error, 1)
+	guest.Submit(nbd.Call{Command: nbd.CommandFlush, OnComplete: func(err error) { flushResult <- err }})
 	for range 2 {
 		agent.StopWithTimeout(testcluster.Timeout)
 		require.NoError(t, agent.Start())
 		testcluster.WaitUntil(t, "the agent handles SIGTERM", func() bool { return agent.CheckReadiness(t.Context()) == nil })
 	}
+	if len(flushResult) > 0 {
+		t.Fatalf("the flush has returned %v while all units were paused", <-flushResult)
+	}
 	for _, unit := range cluster.Units {
 		require.NoError(t, unit.Resume())
 	}
-	require.NoError(t, waitForFlush())
+	require.NoError(t, <-flushResult)
 	require.NoError(t, startTransfer(guest, nbd.CommandRead, 0, actual)())
 	require.Equal(t, actual, expected)
 }

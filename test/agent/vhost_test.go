@@ -63,7 +63,8 @@ func TestVhostUserRefusesASecondGuestAndPrivateMemory(t *testing.T) {
 	backend := "memory-backend-file,id=other,share=off,size=16M,mem-path=" + t.TempDir()
 	private := launchMachine(t, s.describeVhostMachine(1, "-object", backend, "-machine", "memory-backend=other"))
 	testcluster.WaitUntil(t, "the agent, or a later QEMU itself, refuses the memory", func() bool {
-		return bytes.Contains(s.Agents[1].ReadLogTail(1<<16), []byte("private mapping")) || strings.Contains(private.readOutput(), "share=on")
+		return bytes.Contains(s.Agents[1].ReadLogTail(1<<16), []byte("private mapping")) ||
+			*hasCurrentHypervisors && strings.Contains(private.readOutput(), "share=on")
 	})
 	private.kill()
 

@@ -100,14 +100,25 @@ func TestArchiveRestoreRefusesAnUnfinishedResynchronization(t *testing.T) {
 }
 
 func requireRefusedResynchronization(t *testing.T, environment []string, expectedPattern string) {
-	configure := func(unit *config.Unit) { unit.ResyncRate, unit.StoreEngine = config.MiB, admin.LogEngine }
+	t.Parallel()
+	for _, engine := range []string{admin.LogEngine, admin.RingEngine} {
+		t.Run(engine, func(t *testing.T) { testRefusedResynchronization(t, engine, environment, expectedPattern) })
+	}
+}
+
+func testRefusedResynchronization(t *testing.T, engine string, environment []string, expectedPattern string) {
+	configure := func(unit *config.Unit) { unit.ResyncRate, unit.StoreEngine = config.MiB, engine }
 	o := newOperator(t, testcluster.Options{Environment: environment, ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2, ConfigureUnit: configure})
 	o.RequireHealthy()
-	o.importImage("vm1", "unit0", generateData(1, 96*mebibyte)) // Comparing it takes longer than any timeout of the test.
+	data := generateData(1, 96*mebibyte) // Comparing or copying it takes longer than any timeout of the test.
+	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	primary, secondary := o.getReplicas()
-	primary.Kill() // After a promotion, the log engine compares all data.
+	primary.Kill()
 	testcluster.WaitUntil(t, "the secondary is promoted", func() bool { return strings.Contains(o.RunCLI("unit", "list"), " primary ") })
+	if engine == admin.RingEngine { // After a promotion, only the log engine compares all data.
+		o.importImage("vm2", "unit0", data)
+	}
 	o.startNodes(primary)
 	testcluster.WaitUntil(t, "the former primary has its new role", func() bool { return strings.Contains(string(primary.ReadLogTail(4096)), "is_secondary=true") })
 	o.overwriteImage("vm1", make([]byte, mebibyte), 2)

@@ -11,6 +11,9 @@ import (
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
+// At most 64 writes of each host, its queue depth, can have been issued before the last snapshot.
+func hasLaterWrites(counts bench.Counts) bool { return counts.SavedWriteCount > 1000 }
+
 func TestSnapshotsKeepTheirContentUnderLoadAndKills(t *testing.T) {
 	t.Parallel()
 	const events = `events=[
@@ -26,6 +29,7 @@ func TestSnapshotsKeepTheirContentUnderLoadAndKills(t *testing.T) {
 		"vhost-user": {UnitReplicaCount: 2, UseAgents: true, UseVhostUser: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			options.Goal = &bench.Goal{BeforeEnd: hasLaterWrites}
 			runLoadedWorkload(t, options, loadSmallWorkload(t, "random-faults", "duration_s=5", events))
 		})
 	}
@@ -33,8 +37,6 @@ func TestSnapshotsKeepTheirContentUnderLoadAndKills(t *testing.T) {
 
 func TestWorkloadCatchesASnapshotThatChanges(t *testing.T) {
 	t.Parallel()
-	// At most 64 writes of each host, its queue depth, can have been issued before the last snapshot.
-	hasLaterWrites := func(counts bench.Counts) bool { return counts.SavedWriteCount > 1000 }
 	options := bench.Options{Directory: t.ArtifactDir(), Progress: t.Output(), Goal: &bench.Goal{BeforeEnd: hasLaterWrites}}
 	options.Workload = loadSmallWorkload(t, "random-faults", "duration_s=2", "migrations_per_hour=0", "allocations_per_minute=0", "prefill_fraction=1",
 		`events=[{"action": "snapshot_images", "images": 16, "duration_s": 0}]`)

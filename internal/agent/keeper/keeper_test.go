@@ -17,7 +17,7 @@ func TestOnlyAnExpiredConnectionIsClosed(t *testing.T) {
 		isUnreachable bool
 		expectedCount int
 	}{
-		"release 0.3.0": {[]any{connectionID(1)}, true, 1},
+		"release 0.4.0": {[]any{connectionID(1)}, true, 1},
 		"no expiry":     {[]any{connectionID(1), time.Time{}.Unix()}, true, 1},
 		"future":        {[]any{connectionID(1), time.Now().Add(24 * time.Hour).Unix()}, false, 1},
 		"unreachable":   {[]any{connectionID(1), time.Now().Add(24 * time.Hour).Unix()}, true, 0},
@@ -35,5 +35,18 @@ func TestOnlyAnExpiredConnectionIsClosed(t *testing.T) {
 		}
 		held.applyMessage(1, protocol.Message{})
 		require.NoError(t, unix.Close(pair[1]))
+	}
+}
+
+func TestKeeperReadsTheExpiryThatTheClientSends(t *testing.T) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, errors.Join(unix.Close(pair[0]), unix.Close(pair[1]))) }()
+	client := Client{held: heldConnections{}}
+	defer client.Release(pair[0])
+	for expiry, expected := range map[time.Time]bool{{}: false, time.Now().Add(time.Hour): false, time.Now().Add(-time.Hour): true} {
+		message, err := client.replaceHeldLocked(requestHold, pair[0], pair[:1], expiry)
+		require.NoError(t, err)
+		require.Equal(t, hasExpired(message, false), expected)
 	}
 }

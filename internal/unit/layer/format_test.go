@@ -3,6 +3,8 @@ package layer_test
 import (
 	"compress/gzip"
 	"encoding/gob"
+	"fmt"
+	"hash/crc32"
 	"os"
 	"testing"
 
@@ -34,4 +36,21 @@ func TestOpenFormatVersion1(t *testing.T) {
 		require.NoError(t, f.Checkpoint())
 		f.reopen()
 	}
+}
+
+// A change of this checksum is a change of what the engine stores. If an earlier release cannot read that, it needs a new format version.
+func TestStoredFormatIsStable(t *testing.T) {
+	f, device := newMemoryFixture(t, 0)
+	f.setLayer(1, 0, base.LayerLive)
+	f.writeValue(1, 0, 1)
+	require.NoError(t, f.Checkpoint())
+	f.setLayer(2, 1, base.LayerLive)
+	f.writeValue(2, 1, 2)
+	f.writeValue(2, 1, 0)
+	f.flush()
+	hash := crc32.NewIEEE()
+	for _, offset := range device.listAllocatedBlocks(base.DeviceRange{End: memoryAreas.Pool.End}) {
+		fmt.Fprint(hash, offset, *device.current[offset])
+	}
+	require.Equal(t, hash.Sum32(), 3709973900)
 }
