@@ -88,3 +88,29 @@ A model tester that wrote none of them read each change that its author had repo
 | The ring's log wraps sooner in `internal/unit` (8700f66) | Sound, with more wraps. Those tests no longer reach the default size of the log |
 | The ring as the default (ed7ada5, 3804e61) | Sound. The upgrade tests accept exactly one warning, and only while it is true. The log must still shrink |
 | `old_replica_restore_cannot_be_repeated --earlier-backup` (b1796b5) | Sound. A refused export must have the remedy, which must succeed, and zeros are still required |
+
+## Release 0.5.0
+
+A model reviewer that wrote none of them read every change to an existing test or script between d11f8d1 and a2e974c, and the new tests of the handover, the keeper and `internal/yield`.
+
+| Test or change | Verdict |
+|---|---|
+| `wide_working_set_stalls_unit` | Too weak: it counted only the disks' work. It now adds the time in which nothing runs. Of a pause of 8 s it counted 5.5 s at a load of 140, with 3.7 s of that idle. A stall in which a thread spins beside idle disks is still not seen |
+| The workloads with `bench.Goal` | Too weak: a fence could be 90 s late. The former bounds were on a real clock. `TestSilentHostIsFencedAfterTheRecallTimeout` and `TestFenceAbortsQueuedWritesAfterTheRecallTimeout` allow 2.5 s on the virtual one |
+| `TestReaderRunsWhileTheOnlyProcessorIsBusy` | Too weak: it excuses a tenth of the polls, since another thread can take an event. `TestEachCallCollectsTheEventsOfReadySockets` excuses none, and fails with `runtime.Gosched` in place of the poll |
+| No test required that a zeroing frees space | The change that did so was undone. `unmapping_zero_write_keeps_space` is now an expected failure |
+| `TestStoredFormatIsStable` of `layer`: deleted | Too weak: its replacement only reads an old sample, so a change of what is written passed. It is back, with a new checksum, because a first page now follows its data |
+| The two tests of a restore with an unfinished resynchronization | Too weak: they ran only on `log`, which is no longer the default. They run on both engines |
+| `TestVhostUserRefusesASecondGuestAndPrivateMemory` | Too weak: any error of QEMU that quotes `share=on` passed. Only the current hypervisors may now refuse in the agent's place. `TestTruncatedMemoryFileStopsOnlyItsQueue` has the unsealed memory that is no longer refused |
+| `ListClusterWarnings` | Too weak: the tests that require no warning ignore those about disks. `TestHealthyDisksCauseNoWarning` ignores none, on simulated disks |
+| `TestSnapshotsKeepTheirContentUnderLoadAndKills` | Too weak on a slow machine, where no write followed the last snapshots. It now has the goal of `TestWorkloadCatchesASnapshotThatChanges`, which is sound |
+| `TestHandoverKeepsRequestsThatAnOutageDelays` | Too weak: the agent could save the write before the outage, and an early reply to the flush passed. The write now follows the pause, and the flush must wait. The other tests of the handover are sound |
+| `TestOnlyAnExpiredConnectionIsClosed` | Sound, but it encodes its own messages. `TestKeeperReadsTheExpiryThatTheClientSends` has the client's. No test waits the ten minutes |
+| `TestLIO` accepted any error for a device that stores nothing | Too weak, as in 0.4.0. A failed login no longer passes |
+| libvirt's tests hide `/dev/kvm` | Sound: their domains use TCG, and no assertion changed. With current hypervisors they have 1 GiB of memory, which avoids the known issue of a small save |
+| `make_primary`; `slow_replica_delays_flushes` delays the secondary | Sound. A slow primary now hands over, which `TestSlowPrimaryHandsOverButStaysInSyncWithoutASlot` shows. `TestOverloadEvictsNobody` forbids a needless handover |
+| `TestSearchRunsItsStepsOnOneCluster` | Sound. The former test required a completion within 500 ms of a real clock |
+| `TestLogShrinksForAFirstWriteOnAFullDisk` | Sound. It required 14 segments after 15, and now 15 after 16 |
+| `TestDrainBacksOffFromACorruptBlock`, `TestStalledLogDoesNotGetAPromptHolderFenced`, `TestDisplacementWaitsForTheReplayOfALiveHolder`, the lease tests of `nfsd` | Sound. Each keeps its bound relative to the time that has passed, or to its lease |
+| `TestNewRingsAdmitNoOutdatedVhostUserSave` | Sound. The restored guest has no earlier write to report, and its next one must fail |
+| `TestRefusedMigrationLeavesTheGuestOnItsSource` (088627a) | Sound. The former test needed a refusal that its workload does not ensure. This one requires the source's refusal, its next save, and the rejected write on a later destination. Both guests have one agent; `TestUnorderedRingsMigrateSafelyOnFullDisks` requires a refusal between hosts |

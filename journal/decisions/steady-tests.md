@@ -14,6 +14,8 @@ After the ring became the default on disks, each run of `.ci/run` failed one to 
 | `TestKeyThatIsFencedBeforeItsRegistrationIsNotUsed` | The test blocked the session's socket during a fence, and the session ended after 1.2 s | It holds one command, and lets pings pass |
 | `TestBackupOfTheEarlierReleaseIsRestored` | It took its backup between the guest's close and its detachment, so the restore revoked the attachment. 3 of 31 runs failed, all at a load near 700 | It waits for the detachment |
 | `TestReturnOfALayoutLogsItsStamp`, `TestConversionSurvivesKills`, `TestRenumberedClusterServesItsData` | The leader's next stamp, the conversion's end or the agent's stop came before the test's next step | A fault holds the first two, and the third waits for the detachment |
+| `TestProtections/fence-before-reissue`, and the other scenarios that hold the leader's path to a unit | Once a probe of the leader has waited 600 ms, `GET_UNITS` answers no host, by design. A successor that started later than that never logged in. A delay of 3 s after the hold repeats it | The successor logs in first. It passes with a delay of 7 s |
+| `TestLIO` | QEMU's user network drops a SYN whose ARP request is unanswered for 1 s, and repeats it after 6 s. A login has 5 s. With all frames held for 2 s, the first connection took 6.4 s, and the next 2.1 s. The failed run has no packet trace, so this cause is inferred for it | The guest pings the host first, and answers no ARP request. Without the ping, the test always fails with the same message. A guest that gets no processor for 5 s would still fail it |
 | `TestModel` of `client` | A bug of the product: `Create` repeated a committed creation with a new verifier, and got `ErrExist` | One verifier for each call |
 
 ## The disk
@@ -43,7 +45,7 @@ At a load average of 200-500, the quiet guest's longest flush beside a slow rebu
 
 | Problem | Change |
 |---|---|
-| `wide_working_set_stalls_unit` timed flushes on the clock | It counts the nominal service time of its simulated disks. The longest flush has 0.5-0.8 s, 7.1 s without ed2a4e3f, and 36 s with the `log` engine. The limit is still 3 s. A short stall with idle disks is no longer seen |
+| `wide_working_set_stalls_unit` timed flushes on the clock | It counts the nominal service time of its simulated disks. The longest flush has 0.5-0.8 s, 7.1 s without ed2a4e3f, and 36 s with the `log` engine. The limit is still 3 s. It adds the time in which the disks and all of its processes are idle (`idle_clock.py`) |
 | Beside a disk in memory, a simulated disk can be slow enough for a handover | `make_primary` restores the roles that a script needs |
 | `restore_revives_fenced_hosts_write` had to kill its agent within 200 ms | Gates order the write and the commit. It still fails without its fix |
 | Sleeps before a target listens, strace has attached or a write is held | Waits for those states |

@@ -147,6 +147,18 @@ func TestSlowPrimaryHandsOverButStaysInSyncWithoutASlot(t *testing.T) {
 	})
 }
 
+// The tests with real disks ignore the warnings about a disk's speed and space.
+func TestHealthyDisksCauseNoWarning(t *testing.T) {
+	runWithBusyGuest(t, newSlotlessOptions(false, 2), func(c *Cluster, saveFor func(time.Duration) time.Duration) {
+		for range 10 {
+			saveFor(2 * time.Second)
+			if warnings := CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).Warnings; len(warnings) > 0 {
+				c.Fail("the warnings are %q, expected none", warnings)
+			}
+		}
+	})
+}
+
 func TestOverloadEvictsNobody(t *testing.T) {
 	runWithBusyGuest(t, newSlotlessOptions(true, 2), func(c *Cluster, saveFor func(time.Duration) time.Duration) {
 		eventCount := len(CallUntilSuccess(c, admin.ListEvents, admin.ListEventsRequest{}))
