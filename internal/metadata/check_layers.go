@@ -74,7 +74,7 @@ func (c *checker) checkLayer(layer Layer) {
 		c.report("layer %d is being removed, but cannot merge into its children", layer.ID)
 	}
 	for _, unit := range parent.ListUnits() {
-		if _, found := layer.FindHandle(unit); !found && layer.Status == LayerLive {
+		if _, found := layer.FindHandle(unit); !found && layer.Status == LayerLive && !c.isTransferring(parent.File, unit) {
 			c.report("layer %d has no handle on unit %d, unlike its parent", layer.ID, unit)
 		}
 	}

@@ -27,7 +27,9 @@ type layerRestore struct {
 	// lostLayers lack a usable row on some unit. Their values list those of these units that are
 	// not older than the state, on which the home of their extents may have later data.
 	lostLayers map[LayerID][]base.UnitID
-	report     LayerReport
+	// staleRows are left out of tables (restore_stale_rows.go).
+	staleRows LayerRows
+	report    LayerReport
 }
 
 // LayerReport lists the paths that a restore affects because the units' layer tables differ from the state.
@@ -52,8 +54,9 @@ type LayerReport struct {
 
 // restoreLayers follows unmapStorage, and precedes the abandonment of the prepared layers.
 func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, error) {
-	l := &layerRestore{storageReset: r, lostLayers: map[LayerID][]base.UnitID{}, previousHeads: map[base.FileID]LayerID{}, lastKnownLayer: r.last.Layer}
+	l := &layerRestore{storageReset: r, lostLayers: map[LayerID][]base.UnitID{}, staleRows: LayerRows{}, previousHeads: map[base.FileID]LayerID{}, lastKnownLayer: r.last.Layer}
 	defer l.renewContentIDs(input)
+	defer l.scheduleStaleRowErasure()
 	for _, id := range r.units.Keys() {
 		if unit, isPresent := input.Units[id]; isPresent {
 			l.compareTable(id, unit)
@@ -71,6 +74,7 @@ func (r *storageReset) restoreLayers(input ArchiveRestoreInput) (LayerReport, er
 		return l.report, nil
 	}
 	l.adoptRows()
+	l.reserveStaleHandles()
 	var recoverable []LayerID
 	if !input.ReleasesAreas {
 		recoverable = l.listRecoverableLayers()
@@ -102,10 +106,18 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 	if unit.AreLayersUnknown {
 		rows = l.ListLayerRows(base.LayerLive, l.layersByHandle.Values(id)...)[id]
 	}
-	t := newLayerTable(id, rows)
+	var isStale map[base.FileID]bool
+	if unit.IsOld {
+		isStale = l.findStaleFiles(newLayerTable(id, rows))
+	}
+	l.staleRows[id] = slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return !isStale[row.File] })
+	t := newLayerTable(id, slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return isStale[row.File] }))
 	t.isOld = unit.IsOld
 	l.tables = append(l.tables, t)
 	for _, mismatch := range l.CompareLayerTable(id, rows) {
+		if isStale[mismatch.File] {
+			continue
+		}
 		l.addFile(mismatch.File)
 		if parent := l.GetLayer(t.getParent(t.byLayer[mismatch.Layer])); parent.Status == LayerRemoving { // It gets a further child.
 			l.addFile(parent.File)
@@ -168,17 +180,32 @@ func (l *layerRestore) adoptRows() {
 	}
 }
 
-// adoptParent takes the nearest of the parents of layer on its units, unless its own explains them all.
+// adoptParent gives layer the ancestors that it has on all its units, unless its own parent explains them. Each table
+// lacks those that were merged, or that had no handle there, so it shows a part of one chain, whose ids descend.
 func (l *layerRestore) adoptParent(layer Layer) {
-	var nearest LayerID
+	var parents []LayerID
 	isExpected := true
 	for _, t := range l.tables {
 		if row, hasRow := t.byLayer[layer.ID]; hasRow {
-			nearest, isExpected = max(nearest, t.getParent(row)), isExpected && l.hasExpectedParent(t, row, layer)
+			parents, isExpected = append(parents, t.getParent(row)), isExpected && l.hasExpectedParent(t, row, layer)
 		}
 	}
-	if !isExpected {
-		l.setLayerParent(layer.ID, nearest)
+	if isExpected {
+		return
+	}
+	if parent := l.GetLayer(layer.Parent); parent.ID != 0 {
+		l.requestCleanup(parent.File)
+	}
+	chain := []LayerID{0, layer.ID}
+	for _, parent := range parents {
+		for ; parent != 0; parent = l.GetLayer(parent).Parent {
+			chain = append(chain, parent)
+		}
+	}
+	slices.Sort(chain)
+	chain = slices.Compact(chain)
+	for index, id := range chain[1:] {
+		l.setLayerParent(id, chain[index])
 	}
 }
 
@@ -221,8 +248,11 @@ func (l *layerRestore) hasLostOverwrites(image File) bool {
 		if _, hasExtents := l.usage.Get(image.ID, t.unit); hasExtents && newest.ID > l.lastKnownLayer && !t.isOld && l.findNewestLayer(image.ID, t).ID == 0 {
 			return true
 		}
-		hasLostHead := slices.Contains(l.lostLayers[image.Layering.Layer], t.unit) && l.findNewestLayer(image.ID, t).ID == 0
-		return hasLostHead || slices.ContainsFunc(l.ListLayers(image.ID), func(layer Layer) bool {
+		hasLostHead := slices.Contains(l.lostLayers[image.Layering.Layer], t.unit) && l.findNewestLayer(image.ID, t).ID < image.Layering.Layer
+		isNewestFrozen := !t.isOld && t.hasRow(newest.ID) && slices.ContainsFunc(l.layersByParent.Keys(newest.ID), func(child LayerID) bool {
+			return t.hasRow(child) && l.GetLayer(child).File != image.ID // Only that clone has kept it.
+		})
+		return hasLostHead || isNewestFrozen || slices.ContainsFunc(l.ListLayers(image.ID), func(layer Layer) bool {
 			row := t.byLayer[layer.ID] // Another unit has deleted it, as the source of a relocation does.
 			return layer.ID > newest.ID && row.State == base.LayerLive && row.PageCount > 0
 		})

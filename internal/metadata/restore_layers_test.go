@@ -2,7 +2,9 @@ package metadata
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -93,14 +95,147 @@ func TestRestoredLayersMatchTablesOfAnyAge(t *testing.T) {
 				step := [...]int{restoredStep, stepCount - 1, random.IntN(stepCount)}[random.IntN(3)]
 				input.Units[unit.ID] = ArchivedUnit{Replicas: unit.Replicas, IsOld: step < restoredStep, LayerRows: states[step].listExpectedRows(unit.ID)}
 			}
-			_, err := f.PrepareArchiveRestore(input)
-			requireEqual(f, "error", err, nil)
-			f.requireConsistent()
-			for id, unit := range input.Units {
-				requireEqual(f, "mismatches after the restore", f.CompareLayerTable(id, unit.LayerRows), nil)
-				mustApply(f, ActivateUnit{Unit: id})
+			f.restoreTables(input)
+			f.requireLayersRemovable()
+		})
+	}
+}
+
+// restoreTables also finishes the transfers that the restore leaves.
+func (f *fixture) restoreTables(input ArchiveRestoreInput) LayerReport {
+	report, err := f.PrepareArchiveRestore(input)
+	requireEqual(f, "error", err, nil)
+	f.requireConsistent()
+	for id, unit := range input.Units {
+		requireEqual(f, "mismatches after the restore", f.CompareLayerTable(id, unit.LayerRows), nil)
+		mustApply(f, ActivateUnit{Unit: id})
+	}
+	f.confirmFences()
+	f.finishTransfers()
+	f.requireConsistent()
+	return report.Layers
+}
+
+func (f *fixture) finishTransfers() {
+	for _, id := range f.ListLayerTransfers() {
+		mustApply(f, FinishLayerTransfer{id})
+	}
+}
+
+// moveImage runs a whole relocation, unless that is refused.
+func (f *fixture) moveImage(command BeginRelocation) {
+	command.MaxBytes, command.CopiesLayers = 1<<30, true
+	for hasMoves := true; hasMoves; f.finishTransfers() {
+		relocation, _ := Execute(f.State, Header{}, command)
+		hasMoves = len(relocation.Moves) > 0
+		mustApply(f, EndRelocation{File: command.File, Commit: true})
+	}
+	f.zeroDirtySpace()
+}
+
+// newCurrentInput has the present tables of source.
+func newCurrentInput(source *State) ArchiveRestoreInput {
+	input := ArchiveRestoreInput{Term: RestoreTermGap, Units: map[base.UnitID]ArchivedUnit{}}
+	for _, unit := range source.ListUnits() {
+		input.Units[unit.ID] = ArchivedUnit{Replicas: unit.Replicas, LayerRows: source.listExpectedRows(unit.ID)}
+	}
+	return input
+}
+
+func (f *fixture) restoreOldTable(id base.UnitID, rows []base.LayerRow) LayerReport {
+	input := newCurrentInput(f.State)
+	input.Units[id] = ArchivedUnit{Replicas: input.Units[id].Replicas, IsOld: true, LayerRows: rows}
+	return f.restoreTables(input)
+}
+
+func (f *fixture) createImageOn(name string, unit base.UnitID) base.FileID {
+	image := f.createImage(name)
+	f.writeExtent(image, 0)
+	f.moveImage(BeginRelocation{File: image, Destination: unit})
+	return image
+}
+
+func TestOldTableSaysNothingAboutAnImageThatHasLeft(t *testing.T) {
+	for _, isClone := range []bool{false, true} {
+		f := newFixture(t, 2)
+		image := f.createImageOn("image", 1)
+		if isClone {
+			image = f.createClone(f.createSnapshot(image, "base"), "clone")
+		}
+		merged := f.createSnapshot(image, "merged")
+		kept := f.createSnapshot(image, "kept")
+		rows := f.listExpectedRows(1)
+		rows[len(rows)-1].State = base.LayerDeleted // The transfer has begun with the head.
+		mustApply(f, DeleteSnapshot{File: merged})
+		f.runCleanups()
+		f.moveImage(BeginRelocation{File: image, Destination: 2, Flattens: isClone})
+		f.createClone(kept, "later")
+		expected := f.mapExtent(image, 0)
+
+		requireEqual(f, "report", f.restoreOldTable(1, rows), LayerReport{})
+		requireEqual(f, "extent", f.mapExtent(image, 0), expected)
+		requireEqual(f, "units", f.ListFileAndHandleUnits(f.mustGetFile(image)), []base.UnitID{2})
+		f.requireLayersRemovable()
+	}
+}
+
+func TestMergedLayerOfAnOldTableKeepsTheAncestorsOnOtherUnits(t *testing.T) {
+	f := newFixture(t, 2)
+	template := f.createClone(f.createSnapshot(f.createImageOn("base", 2), "first"), "template")
+	f.writeExtent(template, 1)
+	f.moveImage(BeginRelocation{File: template, Destination: 1})
+	merged := f.createSnapshot(template, "merged")
+	clone := f.createClone(f.createSnapshot(template, "kept"), "clone")
+	rows, expected := f.listExpectedRows(1), f.mapExtent(clone, 0)
+	mustApply(f, DeleteSnapshot{File: merged})
+	f.runCleanups()
+
+	requireEqual(f, "report", f.restoreOldTable(1, rows), LayerReport{})
+	requireEqual(f, "inherited extent", f.mapExtent(clone, 0), expected)
+	f.requireLayersRemovable()
+}
+
+func TestRestoreNamesADeletedTemplateAsReverted(t *testing.T) {
+	for _, isClonedBeforeBackup := range []bool{true, false} {
+		f := newFixture(t, 1)
+		image := f.createImageOn("image", 1)
+		backup, snapshot := f.Clone(), f.createSnapshot(image, "first")
+		if f.createClone(snapshot, "clone"); isClonedBeforeBackup {
+			backup = f.Clone()
+		}
+		mustApply(f, DeleteSnapshot{File: snapshot})
+		mustApply(f, Remove{Directory: RootID, Name: "image", Force: true})
+		f.runCleanups()
+		input := newCurrentInput(f.State)
+		f.State = backup
+		report := f.restoreTables(input)
+		requireEqual(f, "reverted and newer paths", fmt.Sprint(report.RevertedPaths, report.NewerPaths), "[image] []")
+	}
+}
+
+// Images move among three units, one of which returns on a disk of any earlier step.
+func TestOldTableDetachesNoCloneWhoseTemplateItHas(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			f, random := newFixture(t, 3), rand.New(rand.NewPCG(seed, 0))
+			var tables [][]base.LayerRow
+			for step := range 60 {
+				if files := f.files.Values()[1:]; len(files) > 0 && random.IntN(3) == 0 {
+					f.runCleanupSteps()
+					f.moveImage(BeginRelocation{File: files[random.IntN(len(files))].ID, Destination: base.UnitID(1 + random.IntN(3)), Flattens: random.IntN(2) == 0})
+				} else {
+					f.runLayerStep(random, fmt.Sprint("name", step))
+				}
+				tables = append(tables, f.listExpectedRows(1))
 			}
-			f.confirmFences()
+			table := newLayerTable(1, tables[random.IntN(len(tables))])
+			hasAllRows := !slices.ContainsFunc(f.layersByHandle.Values(1), func(id LayerID) bool {
+				handle, _ := f.GetLayer(id).FindHandle(1)
+				return table.byLayer[id].Handle != handle
+			})
+			if report := f.restoreOldTable(1, slices.Collect(maps.Values(table.byLayer))); hasAllRows {
+				requireEqual(f, "damaged paths", len(slices.Concat(report.DetachedPaths, report.RevertedPaths, report.DeletedSnapshotPaths)), 0)
+			}
 			f.requireLayersRemovable()
 		})
 	}

@@ -38,6 +38,7 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 	stamp := request.Stamp
 	u.mutex.Lock()
 	previous, isSwitched := u.state.History.ID, u.isOwnHistoryLocked(stamp.History)
+	mayHaveClosedLog := u.state.Shared.LayeredSize != 0 // Both come with cluster version 7.
 	u.mutex.Unlock()
 	if u.isShutDown {
 		return errors.New("unit is shutting down")
@@ -48,6 +49,10 @@ func (u *unit) switchHistory(request *control.SwitchRequest) error {
 			return err
 		}
 		return u.saveState()
+	}
+	// Only a restore from the reuse logs has a RestorePoint. That of 0.3.0 takes a closed log for one without later zeroings.
+	if mayHaveClosedLog && request.RestorePoint.Term != 0 && !request.HasCheckedLabels {
+		return errors.New("the unit has run at cluster version 7 or later, so its reuse log may lack zeroings; run 'fencefs server restore' of release 0.5.0 or later")
 	}
 
 	u.node.Logger.Warn("joining a restored history", "history", stamp.History.ID, "previous_history", previous)

@@ -159,3 +159,17 @@ func TestFlippedBitInTheRuntimeCounterIsNoEvidence(t *testing.T) {
 		require.NoError(t, u.Reconcile(0))
 	}
 }
+
+func TestUpgradedUnitRefusesTheReuseLogRestoreOfAnEarlierRelease(t *testing.T) {
+	u := unittest.StartUnitInHistory(t, 1, firstHistory)
+	u.Request.PermitsRecords = true
+	u.Converge()
+	u.History = base.NewSuccessorHistory(firstHistory)
+	request := control.SwitchRequest{RestorePoint: control.RestorePoint{Term: u.Term}}
+	if _, err := u.GetClient(0).SwitchHistory(t.Context(), request); err == nil || u.GetStatus(0).History.ID != firstHistory.ID {
+		t.Fatalf("the switch returned %v, expected a refusal", err)
+	}
+	request.HasCheckedLabels = true
+	_, err := u.GetClient(0).SwitchHistory(t.Context(), request)
+	require.NoError(t, err)
+}

@@ -484,3 +484,37 @@ func TestOnlyTheDeepCheckFindsACorruptDirectory(t *testing.T) {
 	o.RunCLI("check")
 	o.requireProblem("unit unit0: region ", "check", "--deep")
 }
+
+// The old disk also has merged layers, and a deleted template with two clones.
+func TestOldDiskLosesTheLayersOfImagesThatHaveLeft(t *testing.T) {
+	o := newSnapshotOperator(t, 11, testcluster.Options{UnitCount: 2})
+	o.waitForMembers(2)
+	for _, name := range []string{"moved", "template"} {
+		o.addImage(name, "unit0")
+		o.addSnapshot(name + "@a")
+		o.addSnapshot(name + "@b")
+	}
+	for _, name := range []string{"flattened", "deleted"} {
+		o.addClone("template@a", name)
+	}
+	o.addSnapshot("flattened@a")
+	revert := o.copyDisk(o.Units[0])
+	o.deleteSnapshots("moved@a", "template@a", "template@b")
+	o.waitForCleanups()
+	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
+	o.RunCLI("image", "flatten", "flattened", "--to", "unit1")
+	for _, name := range []string{"deleted", "template"} {
+		o.RunCLI("image", "delete", name)
+		delete(o.contents, name)
+	}
+	o.waitForCleanups()
+	o.waitForZeroing()
+	o.deleteImageAfterImport("later")
+	o.eraseNodes(o.Servers...)
+	revert()
+	o.rebootNodes(o.Units[0])
+
+	o.restoreFromArchive("--old-replica", "unit0")
+	o.waitForState("the layers have left", func(state *metadata.State) bool { return len(state.ListLayerTransfers()) == 0 })
+	o.requireUsableLayers()
+}

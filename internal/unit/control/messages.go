@@ -216,4 +216,6 @@ type SwitchRequest struct {
 	AcceptedProcessID uint64 `json:"accepted_process_id,omitempty"`
 	// RestorePoint is set for the replica whose data the restore uses.
 	RestorePoint RestorePoint `json:"restore_point,omitzero"`
+	// HasCheckedLabels is set by a restore that has seen that the reuse logs are open. Releases up to 0.4.0 do not set it.
+	HasCheckedLabels bool `json:"has_checked_labels,omitempty"`
 }

@@ -292,7 +292,7 @@ func (d *replicatedDevice) takeOver(ctx context.Context, history base.History, t
 		r.client.GetHistory, r.client.Term = func() base.History { return history }, term
 		request := control.SwitchRequest{Watermark: r.status.HighestKey, AcceptedProcessID: r.getAcceptedProcessID()}
 		if r == d.newest {
-			request.RestorePoint = point
+			request.RestorePoint, request.HasCheckedLabels = point, true
 		}
 		_, err := r.client.SwitchHistory(ctx, request)
 		if err != nil {

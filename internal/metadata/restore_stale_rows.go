@@ -1,0 +1,65 @@
+package metadata
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// An old disk has the rows of the files that have left its unit since, by a relocation, a flattening or a deletion. Nothing
+// is read through them, so they say nothing about those files' layers. The restore repeats the LayerTransfer that erased them.
+
+// findStaleFiles returns the files of which the old table t has only such rows.
+func (l *layerRestore) findStaleFiles(t layerTable) map[base.FileID]bool {
+	isStale := map[base.FileID]bool{}
+	for id, row := range t.byLayer {
+		wasStale, isChecked := isStale[row.File]
+		isStale[row.File] = id <= l.lastKnownLayer && (wasStale || !isChecked && l.hasLeftUnit(row.File, t.unit))
+	}
+	for hasChanged := true; hasChanged; { // A row that stays needs its ancestors.
+		hasChanged = false
+		for _, row := range t.byLayer {
+			if parentFile := t.byHandle[row.Parent].File; !isStale[row.File] && isStale[parentFile] {
+				isStale[parentFile], hasChanged = false, true
+			}
+		}
+	}
+	return isStale
+}
+
+// hasLeftUnit reports whether a file has neither storage nor a handle on unit. A clone has the handles of its template.
+func (s *State) hasLeftUnit(id base.FileID, unit base.UnitID) bool {
+	_, hasStorage := s.usage.Get(id, unit)
+	return !hasStorage && !slices.ContainsFunc(s.ListLayers(id), func(layer Layer) bool { return slices.Contains(layer.ListUnits(), unit) })
+}
+
+// reserveStaleHandles keeps new heads from getting the handles of l.staleRows.
+func (l *layerRestore) reserveStaleHandles() {
+	for unit, rows := range l.staleRows {
+		for _, row := range rows {
+			l.layersByHandle.Set(unit, row.Handle, LayerID(row.Generation))
+		}
+	}
+}
+
+// scheduleStaleRowErasure gives each stale row its layer, or a hidden one that nothing descends from, and lets that leave the unit.
+func (l *layerRestore) scheduleStaleRowErasure() {
+	l.reserveStaleHandles()
+	for _, unit := range slices.Sorted(maps.Keys(l.staleRows)) {
+		for _, row := range l.staleRows[unit] {
+			layer, isKnown := l.layers.Get(LayerID(row.Generation))
+			if !isKnown {
+				layer = Layer{ID: LayerID(row.Generation), File: row.File, Status: LayerHidden}
+				l.layersByFile.Set(row.File, layer.ID, None{})
+				l.requestCleanup(row.File)
+			}
+			layer.Handles = append(slices.Clip(layer.Handles), UnitHandle{unit, row.Handle})
+			l.layers.Set(layer.ID, layer)
+			if transfer, _ := l.layerTransfers.Get(row.File); !slices.Contains(transfer.Leaving, unit) {
+				transfer.Leaving = append(slices.Clip(transfer.Leaving), unit)
+				l.layerTransfers.Set(row.File, transfer)
+			}
+		}
+	}
+}
