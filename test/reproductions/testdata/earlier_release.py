@@ -3,6 +3,7 @@ import atexit
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 
@@ -23,3 +24,8 @@ def restart_with_binary(cluster, binary: str) -> None:
         cluster.nodes[name]["argv"][0] = binary
         cluster.start_node(name)
         time.sleep(2 * name.startswith("unit"))
+
+
+def find_release(commit: str) -> str:
+    """Return the binary that --release=PATH names, or else build commit."""
+    return next((word.removeprefix("--release=") for word in sys.argv if word.startswith("--release=")), None) or build_release(commit)
