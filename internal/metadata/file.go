@@ -136,7 +136,7 @@ type Attributes struct {
 
 func (a Attributes) applyTo(file *File) error {
 	if a.Size != nil {
-		if err := file.CheckRegular(); err != nil {
+		if err := cmp.Or(file.CheckRegular(), file.checkWholeSectors(*a.Size)); err != nil {
 			return err
 		}
 	}

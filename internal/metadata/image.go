@@ -60,6 +60,14 @@ func (f *File) inheritSettings(replaced File) {
 	}
 }
 
+// checkWholeSectors fails if size would give f a partial sector of its SectorSize, which no guest can read.
+func (f *File) checkWholeSectors(size uint64) error {
+	if f.SectorSize != 0 && size%uint64(f.SectorSize) != 0 {
+		return fmt.Errorf("%w: size %d is not a multiple of the image's sector size %d", ErrInvalid, size, f.SectorSize)
+	}
+	return nil
+}
+
 // checkImagePath fails unless the operator's commands can address an image by name in directory.
 func (s *State) checkImagePath(directory base.FileID, name string) error {
 	switch err := base.CheckImageName(name); {
@@ -119,7 +127,7 @@ func (c CreateImage) apply(s *State) (File, error) {
 		s.setHomeUnit(&file, unit.ID)
 	}
 	s.files.Set(file.ID, file)
-	return file, nil
+	return file, file.checkWholeSectors(c.Size)
 }
 
 // ResizeImage changes the size of an image or ordinary file for the operator.
@@ -136,7 +144,7 @@ type ResizeImage struct {
 
 func (c ResizeImage) apply(s *State) (File, error) {
 	file, err := s.getRegularFile(c.File)
-	if err = cmp.Or(err, file.checkNotSnapshot()); err != nil {
+	if err = cmp.Or(err, file.checkNotSnapshot(), file.checkWholeSectors(c.Size)); err != nil {
 		return file, err
 	}
 	if c.Size < file.Size {

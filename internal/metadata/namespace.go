@@ -172,6 +172,9 @@ func (c Rename) moveEntry(s *State) error {
 		}
 		if c.InheritsSettings {
 			file.inheritSettings(target)
+			if err := file.checkWholeSectors(file.Size); err != nil {
+				return err
+			}
 		}
 	}
 	s.invalidateSaves(&file, target)

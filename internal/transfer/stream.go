@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,7 +50,10 @@ func ImportStream(ctx context.Context, image *client.File, source io.Reader, rep
 }
 
 func appendWindow(ctx context.Context, image *client.File, data []byte, offset int64) error {
-	if err := image.Truncate(ctx, GetImageSize(offset+int64(len(data)))); err != nil {
+	size := GetImageSize(offset + int64(len(data)))
+	if err := image.Truncate(ctx, size); errors.Is(err, fs.ErrInvalid) {
+		return fmt.Errorf("%w: size %d must be a multiple of the image's sector size", err, size)
+	} else if err != nil {
 		return err
 	}
 	whole := []base.FileRange{{End: base.FileOffset(len(data))}}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -203,7 +204,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	command := metadata.Rename{
 		SourceDirectory: metadata.RootID, SourceName: request.Name,
 		TargetDirectory: metadata.RootID, TargetName: request.NewName,
-		NoReplace: !request.Overwrite, Force: force, InheritsSettings: true,
+		NoReplace: !request.Overwrite, Force: force, InheritsSettings: strings.HasPrefix(request.Name, admin.ImportPrefix),
 	}
 	if err := checkForcedCommand(l, force, command); err != nil {
 		return explainExistingImage(err, request.NewName)
