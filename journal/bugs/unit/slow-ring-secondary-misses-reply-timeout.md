@@ -1,6 +1,6 @@
 # A ring secondary with slow syncs missed the reply timeout
 
-Found by `slow_secondary_never_synchronizes`, once the ring was the default. It was in no release.
+Found by `slow_secondary_never_synchronizes`, once the ring was the default. A model tester also showed it in 0.4.0, with the ring selected. Commit a2e974c9 has the fix.
 
 **How it showed.** With 4 s for each sync, the primary ended the stream after 15 s, during the catch-up or just after it. A guest's write then waited 15 s. Two of five runs had no synchronized pair after 120 s.
 
@@ -20,3 +20,4 @@ For the same reason, skipping the write of an unchanged state gained nothing, an
 **Result.** In eight runs the pair was in sync after 45-58 s, and the longest write took one sync, 4.0 s. Before, it took 12-15 s.
 
 **Tests.** `TestAnnotationWaitsForTwoCheckpointsAtMost`, `TestOnlyConfirmBarriersWaitForStates`, `TestNoConfirmBarrierPassesAfterAFailedState` and `TestReplyTimeoutIsShortOnlyIfAHostCanWait`, all on a virtual clock.
+The script `slow_ring_secondary_exceeds_reply_timeout` forces two states in a row.

@@ -1,0 +1,11 @@
+# Snapshot deletion on full disk keeps guest paused (open)
+
+A model tester found it in 0.4.0.
+
+**Trigger.** An image's last snapshot is deleted while the disk is full.
+
+**Symptom.** The cleanup needs 0.4% of the image's size. Until then overwrites get `ENOSPC`, and the image cannot move.
+
+**Cause.** `pointHome` allocates a map page and a directory for each region of the image, also where the layer has no page.
+
+**Test.** The script `snapshot_deletion_on_full_disk_keeps_guest_paused`.
