@@ -125,6 +125,8 @@ type SetMirrorState struct {
 	Unit           base.UnitID
 	Expected, Next base.ReplicaSet
 	Reason         string
+	// IsOptional refuses the change if ExplainUnfitReplica names the primary of Next.
+	IsOptional bool `since:"8"`
 }
 
 func (c SetMirrorState) apply(s *State) (Unit, error) {
@@ -134,6 +136,9 @@ func (c SetMirrorState) apply(s *State) (Unit, error) {
 		}
 		if !c.Expected.CanBecome(c.Next, len(unit.Replicas)) {
 			return fmt.Errorf("%w: mirror state %+v cannot follow %+v", ErrInvalid, c.Next, c.Expected)
+		}
+		if cause := s.ExplainUnfitReplica(unit.Replicas[c.Next.PrimaryIndex]); c.IsOptional && cause != "" {
+			return fmt.Errorf("the other replica is %w: %s", ErrInUse, cause)
 		}
 		unit.Mirror = c.Next
 		return nil

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,6 +40,10 @@ type ReplicaSlot struct {
 	// RetirementEpoch is that of the ReplaceReplica which retired the slot. It is 0 after an operator's
 	// removal or a restore: the copy may then be the newest, so only the operator has it erased.
 	RetirementEpoch base.Epoch
+	// FirstRetirementEpoch is the first in which its copy was no replica of Unit, or 0. It outlasts a return, which copies only the changes.
+	FirstRetirementEpoch base.Epoch
+	// RebuildEpoch is that of the ReplaceReplica which chose the slot while it was free, or 0.
+	RebuildEpoch base.Epoch
 	// IsDiskFailed is the operator's verdict.
 	IsDiskFailed bool
 	// IsDiskMarked records that the disk has had its marker file, so a disk without one is not mounted.
@@ -58,6 +63,19 @@ func (s *State) ListSlots() []ReplicaSlot { return s.replicaSlots.Values() }
 
 // FindSlot returns the replica slot with the given node name.
 func (s *State) FindSlot(name string) (ReplicaSlot, bool) { return s.replicaSlots.Get(name) }
+
+// ExplainUnfitReplica returns why no planned change may leave replica as the only copy of its unit, or "".
+func (s *State) ExplainUnfitReplica(replica Replica) string {
+	slot, _ := s.replicaSlots.Get(replica.Name)
+	switch machine, _ := s.FindReplicaMachine(replica.Name); {
+	case slot.IsDiskFailed:
+		return fmt.Sprintf("the disk of replica %s is marked as failed", replica.Name)
+	case machine.IsInMaintenance():
+		return fmt.Sprintf("the machine of replica %s is in maintenance", replica.Name)
+	default:
+		return ""
+	}
+}
 
 // updateSlotsOf follows every change of the replicas of unit. It fails if one of them is a replica of another unit.
 func (s *State) updateSlotsOf(unit Unit) error {
@@ -86,9 +104,12 @@ func (s *State) assignSlots(unit Unit) {
 		index := slices.IndexFunc(unit.Replicas, func(replica Replica) bool { return replica.Name == slot.Name && !unit.ThirdParty })
 		switch {
 		case index >= 0:
+			if slot.Unit != unit.ID {
+				slot.FirstRetirementEpoch, slot.RebuildEpoch = 0, 0
+			}
 			slot.Replica, slot.State, slot.Unit, slot.RetirementEpoch = unit.Replicas[index], SlotAssigned, unit.ID, 0
 		case slot.State == SlotAssigned && slot.Unit == unit.ID:
-			slot.State = SlotRetired
+			slot.State, slot.FirstRetirementEpoch = SlotRetired, cmp.Or(slot.FirstRetirementEpoch, unit.Mirror.Epoch)
 		default:
 			continue
 		}
@@ -127,6 +148,10 @@ func (c ReplaceReplica) apply(s *State) (Unit, error) {
 		}
 		unit.Replicas, unit.Mirror = []Replica{unit.GetPrimary(), slot.Replica}, unit.Mirror.BeginEpoch(0)
 		unit.IsMissingReplica = false
+		if slot.State == SlotFree {
+			slot.Unit, slot.RebuildEpoch = unit.ID, unit.Mirror.Epoch
+			s.replicaSlots.Set(slot.Name, slot)
+		}
 		if old, isSlot := s.replicaSlots.Get(c.Old); isSlot {
 			old.RetirementEpoch = unit.Mirror.Epoch
 			s.replicaSlots.Set(old.Name, old)
@@ -148,7 +173,7 @@ func (c FreeSlot) apply(s *State) (ReplicaSlot, error) {
 	if slot.State != SlotRetired || slot.Unit != c.Unit || slot.RetirementEpoch != c.RetirementEpoch {
 		return slot, fmt.Errorf("%w: slot %q has not been retired from unit %d in epoch %d", ErrStaleEpoch, c.Name, c.Unit, c.RetirementEpoch)
 	}
-	slot.State, slot.Unit, slot.RetirementEpoch = SlotFree, 0, 0
+	slot.State, slot.Unit, slot.RetirementEpoch, slot.FirstRetirementEpoch, slot.RebuildEpoch = SlotFree, 0, 0, 0, 0
 	s.replicaSlots.Set(slot.Name, slot)
 	s.logEvent(Event{Kind: EventHealing, Subject: slot.Name, Cause: "erased and free"})
 	return slot, nil

@@ -67,3 +67,23 @@ func TestMaintenanceLeavesEachUnitAnInSyncCopy(t *testing.T) {
 	requireError(f, SetMaintenance{"a", 1}, ErrInUse)
 	mustApply(f, SetMaintenance{"b", 1})
 }
+
+func TestReturningCopyKeepsItsFirstRetirement(t *testing.T) {
+	f, unit := newSlotFixture(t)
+	firstEpoch := unit.Mirror.Epoch + 1
+	for _, names := range [][2]string{{"b", "c"}, {"c", "b"}, {"b", "c"}} {
+		unit = mustApply(f, ReplaceReplica{Unit: unit.ID, Expected: unit.Mirror, Old: names[0], New: names[1]})
+	}
+	retired, _ := f.FindSlot("b")
+	member, _ := f.FindSlot("c")
+	requireEqual(f, "first retirement and rebuild", []any{retired.FirstRetirementEpoch, member.RebuildEpoch}, []any{firstEpoch, firstEpoch})
+}
+
+func TestOptionalEpochLeavesNoOnlyCopyOnAFailedDisk(t *testing.T) {
+	f, unit := newSlotFixture(t)
+	mustApply(f, ChangeDisk{"b:/disk", DiskFailed})
+	command := SetMirrorState{Unit: unit.ID, Expected: unit.Mirror, Next: unit.Mirror.BeginEpoch(1), IsOptional: true}
+	requireError(f, command, ErrInUse)
+	command.IsOptional = false
+	mustApply(f, command)
+}

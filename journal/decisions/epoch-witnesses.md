@@ -41,6 +41,8 @@ Requiring evidence for every epoch would have avoided the announcement, but a lo
 
 - With all servers up, a failover waits for the slowest server's append, for at most 5 ms before it asks the replicas.
 - With a server down: those 5 ms, one more commit, and one state write on half of the replicas.
+- Neither shows beside the noise. One pair in memory, on 32 cores at a load of 140, seven SIGKILLs of the primary each, timed to the next saved write:
+  a median of 52 ms before and 39 ms after with all servers up, and 58 ms before and 50 ms after with a follower down.
 - A pair cannot fail over while a server is down and more than half of all replicas are, or exactly half are and another server has restarted or reconnected since.
   A cluster with one pair is at exactly half whenever a replica is down.
 - Each server sends each other one ten small messages a second.

@@ -9,7 +9,6 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // healingPaths lists the changes of this file. Each may be needed to revive a unit: see isRemedy.
@@ -96,14 +95,7 @@ func (l leader) createUnit(ctx context.Context, request admin.CreateUnitRequest)
 
 // describeOutdatedCopies tells the operator of a unit that waits about its last resort, or returns "".
 func (l leader) describeOutdatedCopies(unit metadata.Unit) string {
-	var names []string
-	for _, slot := range l.state.ListSlots() {
-		status := l.Units.GetReplicaStatus(unit.ID, slot.Name)
-		isOutOfSync := !unit.IsInSync(slot.Replica) && status != nil && units.HoldsDataOf(*status, unit)
-		if slot.Unit == unit.ID && (slot.State == metadata.SlotRetired || isOutOfSync) {
-			names = append(names, slot.Name)
-		}
-	}
+	names := l.Healer.ListOutdatedCopies(l.state, unit)
 	if len(names) == 0 {
 		return ""
 	}

@@ -167,9 +167,6 @@ func (h *Healer) advanceTimers(view clusterView) {
 		if secondary != nil && (secondary.IsDiskHung || secondary.IsDiskFull || h.units.IsOnProbation(unit.ID, name)) {
 			secondary = nil
 		}
-		if secondary != nil && unit.primary.Mirror.IsPeerExcluded { // Its disk has recovered, and it only awaits the end of its probation.
-			continue
-		}
 		unit.isOverdue = timer.advance(elapsed, timeout, unit.primary, secondary)
 	}
 	isAnswering := map[string]bool{}

@@ -123,7 +123,7 @@ func (p *placement) placeRebuild(unit unitView, survivor, old slotView) (target,
 	targets, waitReason := p.listTargets(survivor, needed, p.isFree)
 	isKept := func(slot slotView) bool {
 		slot.IsDiskMarked = true // The copy proves the mount, which `disk restore` has briefly made unknown.
-		return p.isUsable(slot) && p.isKeptForLostBlock(slot, unit)
+		return p.isUsable(slot) && slot.IsReplacedIn(unit.ID) && p.isKeptForLostBlock(slot, unit)
 	}
 	if kept, _ := p.listTargets(survivor, needed, isKept); len(kept) > 0 {
 		// The mirror then repairs the block from that copy. The first to be replaced is the likeliest to have it.

@@ -75,15 +75,6 @@ func (c clusterView) isFree(slot slotView) bool {
 	return slot.State == metadata.SlotFree && c.isUsable(slot) && slot.status.IsEmpty()
 }
 
-// isKeptForLostBlock reports whether slot has a replaced copy of unit, which may hold a block that the unit cannot read.
-func (c clusterView) isKeptForLostBlock(slot slotView, unit unitView) bool {
-	return slot.IsReplacedIn(unit.ID) && slot.status != nil && holdsReplacedCopy(slot.ReplicaSlot, unit.Unit, slot.status) &&
-		slices.ContainsFunc(unit.Replicas, func(replica metadata.Replica) bool {
-			member, _ := c.findSlot(replica.Name)
-			return mayHaveLostBlock(slot.ReplicaSlot, member.status)
-		})
-}
-
 // explainOutage returns "" unless so many machines are silent that the network or the power is the likely cause.
 // It leaves out a machine that is expected to be silent: in maintenance, failed, or already replaced.
 func (c clusterView) explainOutage() string {

@@ -95,6 +95,7 @@ func (c clusterView) listMachineWarnings(state *metadata.State) (warnings []stri
 // explainProblem returns "" for a slot that needs no operator.
 func (c clusterView) explainProblem(slot slotView) string {
 	index := slices.IndexFunc(c.units, func(unit unitView) bool { return slot.IsReplacedIn(unit.ID) })
+	keptIndex := slices.IndexFunc(c.units, func(unit unitView) bool { return c.isKeptForLostBlock(slot, unit) })
 	switch status := slot.status; {
 	case status == nil:
 		return "is down"
@@ -102,8 +103,8 @@ func (c clusterView) explainProblem(slot slotView) string {
 		return fmt.Sprintf("has no disk; mount it, or for a new disk run 'fencefs disk restore %s'", slot.GetDiskName())
 	case slot.State == metadata.SlotAssigned || status.LacksMarker || slot.State == metadata.SlotFree && status.IsEmpty():
 		return ""
-	case index >= 0 && c.isKeptForLostBlock(slot, c.units[index]):
-		return fmt.Sprintf("may have the only intact copy of blocks that the rebuild of unit %s could not read; see \"Corrupt blocks\" in healing.md", c.units[index].Name)
+	case keptIndex >= 0:
+		return fmt.Sprintf("may have the only intact copy of blocks that the rebuild of unit %s could not read; see \"Corrupt blocks\" in healing.md", c.units[keptIndex].Name)
 	case index >= 0 && (status.IsEmpty() || holdsReplacedCopy(slot.ReplicaSlot, c.units[index].Unit, status)):
 		return ""
 	default:

@@ -17,6 +17,7 @@ type stallTimer struct {
 	hasBaseline   bool // For resyncOffset and copiedBytes.
 	resyncOffset  base.DeviceOffset
 	copiedBytes   uint64
+	flushCount    uint64
 	// stallDuration is the time since the last progress. silentDuration also sums the
 	// earlier silences, so that a replica that flaps and never finishes is replaced too.
 	stallDuration, silentDuration time.Duration
@@ -48,6 +49,10 @@ func (t *stallTimer) advance(elapsed, timeout time.Duration, primary, secondary 
 	if secondary == nil {
 		t.silentDuration += elapsed
 		return max(t.stallDuration, t.silentDuration) >= timeout
+	}
+	// Each flush of a disk that has recovered shortens its probation.
+	if flushCount := secondary.Mirror.DiskFlushes.Count; flushCount != t.flushCount {
+		hasProgress, t.flushCount = hasProgress || mirror.IsPeerExcluded && t.flushCount != 0, flushCount
 	}
 	if hasProgress {
 		t.stallDuration = 0

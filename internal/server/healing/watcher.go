@@ -1,6 +1,7 @@
 package healing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,18 +149,20 @@ func holdsReplacedCopy(slot metadata.ReplicaSlot, unit metadata.Unit, status *co
 		(units.HoldsDataOf(*status, unit) || status.AssignedDesignator == control.Designator(unit.Designator))
 }
 
-// mayHaveLostBlock reports whether a replica with status has failed to copy a block since slot was retired.
-// Such a block stays unreadable on both replicas, so each later rebuild records it again.
-func mayHaveLostBlock(slot metadata.ReplicaSlot, status *control.Status) bool {
-	return status != nil && status.Mirror.UncopiedBlockEpoch >= slot.RetirementEpoch
-}
-
 // hasCopiedEveryBlock accepts only statuses that follow the synchronization of unit, and so every record of an uncopied block.
-func (h *Healer) hasCopiedEveryBlock(slot metadata.ReplicaSlot, unit metadata.Unit) bool {
-	return !slices.ContainsFunc(unit.Replicas, func(replica metadata.Replica) bool {
+func (h *Healer) hasCopiedEveryBlock(slot slotView, unit metadata.Unit) bool {
+	var members clusterView
+	for _, replica := range unit.Replicas {
 		status := h.units.GetReplicaStatus(unit.ID, replica.Name)
-		return status == nil || status.Mirror.Epoch != unit.Mirror.Epoch || status.Mirror.State == control.MirrorAlone || mayHaveLostBlock(slot, status)
-	})
+		if status == nil || status.Mirror.Epoch != unit.Mirror.Epoch || status.Mirror.State == control.MirrorAlone {
+			return false
+		}
+		record, _, _ := h.findSlot(replica.Name)
+		record.Replica = replica // A replica need not be a slot.
+		members.slots = append(members.slots, slotView{ReplicaSlot: record, status: status})
+	}
+	slices.SortFunc(members.slots, func(a, b slotView) int { return cmp.Compare(a.Name, b.Name) })
+	return !members.mayHaveLostBlock(slot, unit)
 }
 
 // releaseSlot erases and frees a replaced slot, once each replica of its unit has proved to be a current copy.
@@ -171,7 +174,7 @@ func (h *Healer) releaseSlot(ctx context.Context, client control.Client, slot me
 		return nil
 	}
 	if !mutation.IsDisabled(mutation.EraseAfterRebuild) && !isFree {
-		if !unit.Mirror.IsRedundant() || !h.hasCopiedEveryBlock(slot, unit) {
+		if !unit.Mirror.IsRedundant() || !h.hasCopiedEveryBlock(slotView{ReplicaSlot: slot, status: &status}, unit) {
 			return nil
 		}
 		if err = h.checkBothCopies(ctx, unit); err != nil {

@@ -108,7 +108,8 @@ func (l *link) addAdmissions(ctx context.Context, client control.Client, state *
 		}
 	}
 	admissions := &request.Admissions
-	admissions.Initiators = []control.Initiator{l.config.newServerInitiator(fenceInitiatorName), l.config.newServerInitiator(dataInitiatorName)}
+	unit, _ := state.GetUnit(l.id)
+	admissions.Initiators = []control.Initiator{l.config.newServerInitiator(fenceInitiatorName, unit), l.config.newServerInitiator(dataInitiatorName, unit)}
 	for _, host := range state.ListHosts() {
 		if !host.Stock || host.Removed {
 			continue
@@ -132,9 +133,10 @@ func (l *link) addAdmissions(ctx context.Context, client control.Client, state *
 }
 
 // addGrant adds the key and the login of client to admissions, if its host can log in.
-func (m *Manager) addGrant(admissions *control.Admissions, state *metadata.State, client metadata.Client) (isAdded bool) {
+func (l *link) addGrant(admissions *control.Admissions, state *metadata.State, client metadata.Client) (isAdded bool) {
 	host, _ := state.GetHost(client.Host)
-	login := m.GetHostLogin(host)
+	unit, _ := state.GetUnit(l.id)
+	login := l.getHostUnitLogin(host, unit, state.GetClusterVersion())
 	if login.Name != "" {
 		admissions.Initiators = append(admissions.Initiators, login)
 		admissions.Grants = append(admissions.Grants, control.Grant{Key: client.Key, InitiatorName: login.Name, IsStock: client.Stock})

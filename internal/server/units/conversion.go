@@ -43,7 +43,8 @@ func (m *Manager) GetConversionStep(unit metadata.Unit) string {
 // isDiscardDue reports whether the replica at address must empty its store before it follows the primary of unit.
 func (l *link) isDiscardDue(unit metadata.Unit, address metadata.Replica) bool {
 	set := l.conversion.discardSet.Load()
-	return set != nil && *set == unit.Mirror && unit.Conversion != metadata.ConversionNone && !unit.IsInSync(address)
+	return set != nil && *set == unit.Mirror && unit.Conversion != metadata.ConversionNone && !unit.IsInSync(address) &&
+		l.explainUnfitReplica(unit.GetPrimary()) == ""
 }
 
 func (l *link) convertUnit(ctx context.Context) {
@@ -78,7 +79,9 @@ func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isRead
 		return step, nil
 	}
 	primaryStatus := statuses[unit.Mirror.PrimaryIndex]
-	switch {
+	switch survivor, hasPeer := unit.FindPeer(unit.Replicas[index]); {
+	case hasPeer && l.explainUnfitReplica(survivor) != "":
+		return "waiting while " + l.explainUnfitReplica(survivor), nil
 	case len(unit.Replicas) == 1 && unit.Conversion == metadata.ConversionInPlace:
 		return "waiting for a second replica", nil
 	case len(unit.Replicas) == 1:
@@ -143,6 +146,9 @@ func (l *link) excludeForConversion(unit metadata.Unit, index int) error {
 		return err
 	}
 	l.conversion.discardSet.Store(&next)
-	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name})
+	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{
+		Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name,
+		IsOptional: l.leader.GetClusterVersion() >= base.ClusterVersion8,
+	})
 	return err
 }

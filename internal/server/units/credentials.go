@@ -71,8 +71,22 @@ func (c Config) renewReceipt(unit metadata.Unit, receipt base.FlushReceipt) base
 	return receipt
 }
 
-func (c Config) newServerInitiator(name string) control.Initiator {
-	return control.Initiator{Name: name, CHAPSecret: c.deriveSecret("server", name, 0, false), IsServer: true}
+// restrictToUnit returns login with a secret that no other unit accepts, since each unit is told the secrets of its initiators.
+func (c Config) restrictToUnit(login control.Initiator, unit metadata.Unit) control.Initiator {
+	login.CHAPSecret = hex.EncodeToString(c.deriveKey(fmt.Sprintf("chap %s on unit %x", login.CHAPSecret, unit.Designator)))
+	return login
+}
+
+func (c Config) newServerInitiator(name string, unit metadata.Unit) control.Initiator {
+	return c.restrictToUnit(control.Initiator{Name: name, CHAPSecret: c.deriveSecret("server", name, 0, false), IsServer: true}, unit)
+}
+
+// getHostUnitLogin is GetHostLogin for one unit. An operator has stored the one secret of a stock host on that host.
+func (m *Manager) getHostUnitLogin(host metadata.Host, unit metadata.Unit, version base.ClusterVersion) control.Initiator {
+	if host.Stock || version < base.ClusterVersion8 {
+		return m.GetHostLogin(host)
+	}
+	return m.config.restrictToUnit(m.GetHostLogin(host), unit)
 }
 
 // GetHostLogin returns the iSCSI name and CHAP secret of host on the cluster's own
@@ -94,7 +108,7 @@ func (m *Manager) GetHostLogin(host metadata.Host) control.Initiator {
 // GetUnitLogin returns the parameters with which host logs in to unit in order to use key.
 // They lack the CHAP secret of a third-party unit, which all initiators share.
 func (m *Manager) GetUnitLogin(unit metadata.Unit, host metadata.Host, key base.Key) initiator.Config {
-	login := m.config.newLoginConfig(unit, m.GetHostLogin(host), key)
+	login := m.config.newLoginConfig(unit, m.getHostUnitLogin(host, unit, m.leader.GetClusterVersion()), key)
 	if unit.ThirdParty {
 		login.CHAP.Secret = ""
 	}

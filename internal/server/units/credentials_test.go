@@ -2,8 +2,10 @@ package units
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
@@ -17,5 +19,21 @@ func TestDerivedSecretsOfVersion1(t *testing.T) {
 		if actual != expected {
 			t.Errorf("derived %s, expected %s", actual, expected)
 		}
+	}
+}
+
+// A unit is told the secrets of its initiators, and is trusted only with its own data.
+func TestSecretsDifferBetweenUnits(t *testing.T) {
+	m := &Manager{config: Config{Secret: []byte("secret")}}
+	listSecrets := func(designator byte) []string {
+		unit := metadata.Unit{UnitSpec: metadata.UnitSpec{Designator: []byte{designator}}}
+		return []string{
+			m.config.newServerInitiator(fenceInitiatorName, unit).CHAPSecret, m.config.newServerInitiator(dataInitiatorName, unit).CHAPSecret,
+			m.getHostUnitLogin(metadata.Host{Name: "host0"}, unit, base.ClusterVersion8).CHAPSecret,
+		}
+	}
+	secrets := slices.Sorted(slices.Values(slices.Concat(listSecrets(1), listSecrets(2))))
+	if uniqueCount := len(slices.Compact(slices.Clone(secrets))); uniqueCount != len(secrets) {
+		t.Fatalf("%d of %d secrets are unique", uniqueCount, len(secrets))
 	}
 }

@@ -92,7 +92,8 @@ func (m *Manager) checkAddable(unit metadata.Unit) error {
 	return err
 }
 
-var unitURLPattern = regexp.MustCompile(`^iscsi://(?:([^%@/]+)%(.+)@)?(?:\[([^]]+)\]|([^:/@]+))(?::(\d+))?/([^/]+)/(\d{1,4})$`)
+// unitURLPattern admits no USER%SECRET as the host or the target, which errors and the log repeat.
+var unitURLPattern = regexp.MustCompile(`^iscsi://(?:([^%@/]+)%(.+)@)?(?:\[([[:xdigit:].]*:[[:xdigit:]:.]*(?:%[\w.-]+)?)\]|([^:/@%]+))(?::(\d+))?/([^/@%]+)/(\d{1,4})$`)
 
 // ParseUnitURL returns the third-party unit that url names, without its name and identity.
 func ParseUnitURL(url string) (metadata.Unit, error) {

@@ -14,6 +14,7 @@ func TestParseUnitURL(t *testing.T) {
 	for url, expected := range map[string]string{
 		"iscsi://san/iqn.a:b/0":               "san:3260 iqn.a:b 0  ",
 		"iscsi://192.0.2.1:99/iqn.a:b/12":     "192.0.2.1:99 iqn.a:b 12  ",
+		"iscsi://[fe80::1%eth0]/iqn.a:b/1":    "[fe80::1%eth0]:3260 iqn.a:b 1  ",
 		"iscsi://user%s3cret@[::1]/iqn.a:b/1": "[::1]:3260 iqn.a:b 1 user s3cret",
 	} {
 		unit, err := ParseUnitURL(url)
@@ -22,7 +23,8 @@ func TestParseUnitURL(t *testing.T) {
 			t.Errorf("%s gave %q, expected %q", url, parsed, expected)
 		}
 	}
-	for _, url := range []string{"", "http://san/iqn.a/0", "iscsi://san/iqn.a", "iscsi://user%s3cret@san/iqn.a/x"} {
+	for _, url := range []string{"", "http://san/iqn.a/0", "iscsi://san/iqn.a", "iscsi://user%s3cret@san/iqn.a/x",
+		"iscsi://user%s3cret/iqn.a/0", "iscsi://user%s3cret:3260/iqn.a/0", "iscsi://[user%s3cret]/iqn.a/0", "iscsi://san/user%s3cret@iqn.a/0"} {
 		if _, err := ParseUnitURL(url); !errors.Is(err, metadata.ErrInvalid) || strings.Contains(err.Error(), "s3cret") {
 			t.Errorf("%q gave %v, expected ErrInvalid without the secret", url, err)
 		}

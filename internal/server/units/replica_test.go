@@ -77,7 +77,7 @@ func TestSecretsDifferBetweenHistoriesButSurviveAnUpgrade(t *testing.T) {
 		m := &Manager{config: Config{Secret: []byte("secret"), GetHistory: func() base.History { return history }}}
 		return [4]any{
 			m.GetHostLogin(metadata.Host{Name: "host0", Stock: true}), m.GetHostLogin(metadata.Host{Name: "host0"}),
-			m.config.newServerInitiator(dataInitiatorName), m.config.deriveReceiptKey(metadata.Unit{}),
+			m.config.newServerInitiator(dataInitiatorName, metadata.Unit{}), m.config.deriveReceiptKey(metadata.Unit{}),
 		}
 	}
 	if deriveSecrets(base.History{}) != deriveSecrets(base.History{ID: 1, IsUpgraded: true}) {

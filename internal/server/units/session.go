@@ -21,7 +21,7 @@ import (
 
 // logIn opens a session to the primary of unit under one of the servers' initiator names.
 func (c Config) logIn(ctx context.Context, term base.Term, unit metadata.Unit, initiatorName string) (*initiator.Session, error) {
-	login := c.newLoginConfig(unit, c.newServerInitiator(initiatorName), base.LeaderKey(term))
+	login := c.newLoginConfig(unit, c.newServerInitiator(initiatorName, unit), base.LeaderKey(term))
 	login.Portals, login.Dial = login.Portals[:1], c.Dial
 	login.SilenceTimeout = requestTimeout
 	if len(unit.Replicas) > 1 {

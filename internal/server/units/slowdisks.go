@@ -86,7 +86,7 @@ func (l *link) planSlowDiskSwitchover(unit metadata.Unit, statuses [metadata.Max
 		survivor, isPrimary := statuses[1-index], index == unit.Mirror.PrimaryIndex
 		now, history, peer := time.Now(), l.getDiskHistory(address), unit.Replicas[1-index]
 		isDue := history.NeedsNewEpoch(now, isPrimary, l.mayEvict(unit, address))
-		if !isDue || survivor.IsDiskHung || survivor.IsDiskFull || survivor.DiskWarning != "" || isPrimary && l.isInMaintenance(peer) {
+		if !isDue || survivor.IsDiskHung || survivor.IsDiskFull || survivor.DiskWarning != "" || l.explainUnfitReplica(peer) != "" {
 			continue
 		}
 		stopping := *statuses[index]
@@ -94,6 +94,11 @@ func (l *link) planSlowDiskSwitchover(unit metadata.Unit, statuses [metadata.Max
 		return control.PlanReplicaSet(unit.Mirror, l.getIdentity(unit, false), statuses)
 	}
 	return unit.Mirror
+}
+
+func (l *link) explainUnfitReplica(address metadata.Replica) (cause string) {
+	l.leader.View(func(state *metadata.State) { cause = state.ExplainUnfitReplica(address) })
+	return cause
 }
 
 func (l *link) isInMaintenance(address metadata.Replica) bool {

@@ -1,4 +1,4 @@
-# `recover` advises the oldest retired copy (open)
+# `recover` advises the oldest retired copy
 
 Found by a model tester.
 
@@ -7,4 +7,7 @@ accepted it and never named the newer copy, which answered. The guest lost 96 Mi
 
 **Cause.** `describeOutdatedCopies` takes the first slot by name. `explainRisk` reports no superseded replica, even one that is newer than the chosen old disk.
 
-**Test.** The script `recover_advises_oldest_copy`, as an expected failure.
+**Fix.** `recover` lists the copies that answer by the last epoch in which they were complete, newest first, and then the silent ones. A restore onto an old copy names each later one,
+also a silent one, as a risk. It costs one `--lost-replica` for each.
+
+**Test.** The script `recover_advises_oldest_copy`, and `TestOutdatedCopiesAreListedNewestFirst` in `internal/server/healing`.

@@ -1,4 +1,4 @@
-# An evicted replica that gets no stream is never replaced (open)
+# An evicted replica that gets no stream is never replaced
 
 Found by a model tester.
 
@@ -6,4 +6,6 @@ Found by a model tester.
 
 **Cause.** `advanceTimers` skips a replica on probation whose disk is not very slow. The leader forgets that verdict after a minute without a flush, but only flushes end the probation.
 
-**Test.** The script `evicted_replica_without_stream_is_never_replaced`, as an expected failure.
+**Fix.** The timer always runs, and a flush on probation counts as progress. It has no cost.
+
+**Test.** The script `evicted_replica_without_stream_is_never_replaced`, and `TestEvictedSecondaryIsOverdueWithoutFlushes` in `internal/server/healing`.

@@ -1,4 +1,4 @@
-# `status` advises erasing the only intact copy of a block (open)
+# `status` advises erasing the only intact copy of a block
 
 Found by a model tester.
 
@@ -6,4 +6,6 @@ Found by a model tester.
 
 **Cause.** `isKeptForLostBlock` covers only the slots that healing has retired.
 
-**Test.** The script `status_advises_erasing_only_intact_block`, as an expected failure.
+**Fix.** Every retirement records its epoch, and `status` warns of any former copy, whoever removed it. It has no cost.
+
+**Test.** The script `status_advises_erasing_only_intact_block`, and `TestCopyIsKeptUntilACompleteRebuildHasReadEveryBlock` in `internal/server/healing`.

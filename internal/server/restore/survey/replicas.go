@@ -195,6 +195,7 @@ func (d *replicatedDevice) ListRisks() (risks []Risk) {
 		cause := fmt.Sprintf("%s may have replaced %s; restore with a server configuration that lists the unit's present replicas", successor, d.newest.Name)
 		risks = append(risks, Risk{Kind: RiskOther, Cause: cause})
 	}
+	risks = append(risks, d.listLaterCopies()...)
 	for _, r := range d.replicas {
 		if cause := d.explainRisk(r); cause != "" {
 			cause = fmt.Sprintf("replica %s %s, and may have writes that %s lacks", r.Name, cause, d.newest.Name)

@@ -2,6 +2,8 @@ package survey
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -117,4 +119,24 @@ func (d *replicatedDevice) isOutdatedSlotCopy(r *surveyedReplica) bool {
 	slot, _ := d.findSlot(r.Name)
 	return slot.record.State != metadata.SlotFree && r.hasUnitData && r.status.History.IsSameAs(d.backupHistory) &&
 		(r.status.QuarantineReason == "" || r.status.IsIntactOldCopy)
+}
+
+// listLaterCopies returns a risk for each outdated copy that left the unit after the old one that the operator has chosen.
+func (d *replicatedDevice) listLaterCopies() (risks []Risk) {
+	chosen, _ := d.findSlot(d.newest.Name)
+	for _, slot := range d.slots {
+		index := slices.IndexFunc(d.replicas, func(r *surveyedReplica) bool { return r.Replica == slot.Replica })
+		var cause string
+		switch epoch := d.newest.status.Mirror.Epoch; {
+		case !d.newest.IsOld || slot.Name == d.newest.Name:
+		case index < 0 && slot.status == nil && slot.record.IsReplacedIn(chosen.record.Unit) && slot.record.RetirementEpoch > max(epoch+1, chosen.record.RetirementEpoch):
+			cause = "does not answer"
+		case index >= 0 && errors.Is(d.replicas[index].Failure, errSuperseded) && d.isOutdatedSlotCopy(d.replicas[index]) && d.replicas[index].status.Mirror.Epoch > epoch:
+			cause = "has a later copy, which --old-replica " + slot.Name + " uses"
+		}
+		if cause != "" {
+			risks = append(risks, Risk{Kind: RiskLostReplica, Name: slot.Name, Cause: fmt.Sprintf("replica %s may have writes that %s lacks: it %s", slot.Name, d.newest.Name, cause)})
+		}
+	}
+	return risks
 }
