@@ -65,6 +65,10 @@ type attachment struct {
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 
+	closeOnce  sync.Once
+	fileClosed chan struct{}
+	closeError error // Set before fileClosed is closed.
+
 	countMutex sync.Mutex
 	countedIO  client.IOCounters // The part of counters that the client has.
 
@@ -81,6 +85,7 @@ type attachment struct {
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, incarnation: rand.Uint64() | 1, faultLog: rate.Sometimes{Interval: errorLogInterval}}
 	a.limitRequests, a.sizeRequests = make(chan struct{}, 1), make(chan struct{}, 1)
+	a.fileClosed = make(chan struct{})
 	a.access.Store(uint32(record.Access))
 	a.connections.Store(new([]*connection))
 	if record.IsEnding {
@@ -343,7 +348,8 @@ func (a *attachment) endLocked() {
 		if a.disk != nil && isCurrentBoot(a.key.Peer.BootID) {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
 		}
-		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, file.Close(t.ctx)))
+		a.closeOnce.Do(func() { go a.closeFile(file) })
+		a.logFailure("cannot close an image", ignoreIfDone(t.ctx, a.waitForClose(t.ctx)))
 		a.countIO()
 		sendSignal(t.ioReportRequests)
 	}
@@ -368,6 +374,21 @@ func (a *attachment) endLocked() {
 		time.AfterFunc(killedSourceLifetime, func() { t.killedSources.Delete(key) })
 	}
 	a.updateState(func() { delete(t.byKey, a.key) })
+}
+
+// closeFile outlasts the agent's context, so that attachmentTable.suspend can wait for its result.
+func (a *attachment) closeFile(file *client.File) {
+	a.closeError = file.Close(context.WithoutCancel(a.table.ctx))
+	close(a.fileClosed)
+}
+
+func (a *attachment) waitForClose(ctx context.Context) error {
+	select {
+	case <-a.fileClosed:
+		return a.closeError
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (a *attachment) detach() error {

@@ -229,23 +229,32 @@ func (t *attachmentTable) suspend() {
 		}
 	}
 	var syncs errgroup.Group
-	for _, a := range attachments {
-		syncs.Go(func() error { return syncBeforeExit(ctx, a) })
-	}
-	if syncs.Wait() != nil {
-		return
-	}
-	err := os.WriteFile(t.records.getSyncMarkerPath(), nil, 0o600)
-	if err != nil {
-		t.logger.Warn("cannot record the final sync", "error", err)
-	}
 	var returns sync.WaitGroup
 	for _, a := range attachments {
-		if file := a.file.Load(); file != nil && !file.IsReadOnly() {
-			returns.Go(func() { _ = file.ReturnLayouts(ctx) }) // After a failure, the next agent of this boot presents the receipts.
+		syncs.Go(func() error {
+			err := syncBeforeExit(ctx, a)
+			if file := a.file.Load(); err == nil && !file.IsReadOnly() {
+				// After a failure, the next agent of this boot presents the receipts.
+				returns.Go(func() { _ = a.runUnlessClosed(ctx, file.ReturnLayouts) })
+			}
+			return err
+		})
+	}
+	if syncs.Wait() == nil {
+		if err := os.WriteFile(t.records.getSyncMarkerPath(), nil, 0o600); err != nil {
+			t.logger.Warn("cannot record the final sync", "error", err)
 		}
 	}
 	returns.Wait()
+}
+
+// runUnlessClosed calls operation of the file of a. If the attachment has begun to close that
+// file, it returns the result of the close instead, which syncs it and returns its layouts.
+func (a *attachment) runUnlessClosed(ctx context.Context, operation func(context.Context) error) error {
+	if err := operation(ctx); !errors.Is(err, fs.ErrClosed) {
+		return err
+	}
+	return a.waitForClose(ctx)
 }
 
 // syncBeforeExit returns nil if no later flush of a can succeed without its completed writes.
@@ -257,7 +266,7 @@ func syncBeforeExit(ctx context.Context, a *attachment) error {
 	case file.IsReadOnly():
 		return nil
 	}
-	err := file.Sync(ctx)
+	err := a.runUnlessClosed(ctx, file.Sync)
 	if errors.Is(err, client.ErrOwnershipLost) {
 		return nil
 	}
