@@ -234,3 +234,28 @@ func TestRestoreRefusesAnOldThirdPartyDiskThatAnotherHistoryHasContinued(t *test
 	require.NoError(t, os.Rename(laterPath, o.getBackupPath()))
 	requireFailure(t, o.CLI, "another history has written", o.newRestoreCommand()...)
 }
+
+// Each refused restore registers twice, which raises the PRgeneration that the restart has reset.
+func TestRefusedRestoreHidesNoRestartOfATarget(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	target := unittest.StartStandalone(t)
+	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))
+	o.importImage("vm1", "san0", data)
+	o.waitForNewStamp()
+	o.takeBackup()
+	o.Servers[0].Kill()
+	o.Units[0].Kill()
+	restartTarget(target, target.Settings.DataDirectory)
+	_, configPath := o.writeUnreachableServerConfig()
+	for range 10 {
+		requireFailure(t, o.CLI, "--lost-unit unit0", "server", "restore", o.getBackupPath(), "--config", configPath)
+	}
+
+	o.startNodes(o.Units[0], o.Servers[0])
+	o.GetLeader()
+	o.RequireHealthy()
+	requireImageContents(t, o.CLI, "vm1", data)
+	log, err := os.ReadFile(o.Servers[0].LogPath)
+	require.NoError(t, err)
+	requireText(t, string(log), "its target has restarted")
+}

@@ -38,12 +38,17 @@ type targetWait struct {
 }
 
 // detectRestart precedes every registration in a new session, since that would raise the generation again.
+// A refused restore has done that if it has left ProbeKey. Only a session that has outlasted it then excludes a restart.
 func (l *link) detectRestart(ctx context.Context, session *initiator.Session, unit metadata.Unit) error {
 	if unit.Target.Generation == 0 || unit.Target.HasRestarted {
 		return nil
 	}
 	generation, err := session.ReadGeneration(ctx)
-	if err == nil && generation < unit.Target.Generation {
+	var keys []base.Key
+	if err == nil {
+		keys, err = session.ReadKeys(ctx)
+	}
+	if err == nil && (generation < unit.Target.Generation || slices.Contains(keys, ProbeKey) && !l.hasLiveSession(ctx)) {
 		_, err = metastore.Propose(l.leader, metadata.RecordTargetRestart{Unit: l.id})
 	}
 	return err

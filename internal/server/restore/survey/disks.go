@@ -84,7 +84,7 @@ func (s *DiskSearch) openDisk(ctx context.Context, unit metadata.Unit, address m
 		target := &thirdPartyDevice{Config: s.Config}
 		_, err := target.openProbe(ctx, &unit)
 		if err == nil {
-			_, err = units.CheckIncarnation(ctx, target.session, &unit)
+			_, err = target.checkIncarnation(ctx, &unit)
 		}
 		disk = Disk{Name: unit.Name, Spec: unit.UnitSpec, ReadBlocks: target.ReadBlocks, isHole: target.isHole}
 		if err == nil || unit.ID == 0 && errors.Is(err, reuselog.ErrNoReuseLog) {

@@ -19,10 +19,11 @@ import (
 // until the takeover the restore registers units.ProbeKey, which displaces no other key.
 type thirdPartyDevice struct {
 	Config
-	backupTerm base.Term
-	unit       metadata.Unit
-	session    *initiator.Session // nil if the unit cannot be read.
-	isProbing  bool
+	backupTerm   base.Term
+	unit         metadata.Unit
+	session      *initiator.Session // nil if the unit cannot be read.
+	isProbing    bool               // It makes close remove units.ProbeKey.
+	hasRestarted bool
 }
 
 // applyUnitURLs gives third-party units the portal and the credentials of their URL, and appends a later unit for every other URL.
@@ -48,13 +49,21 @@ func applyUnitURLs(known []metadata.Unit, urlsByName map[string]string) ([]metad
 func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (Inspection, error) {
 	found, err := d.openProbe(ctx, unit)
 	if err == nil {
-		found.Histories, err = units.CheckIncarnation(ctx, d.session, unit)
+		found.Histories, err = d.checkIncarnation(ctx, unit)
 	}
 	if err != nil {
 		d.close(ctx)
 		return Inspection{}, err // The keys may be those of another user.
 	}
 	return found, nil
+}
+
+// checkIncarnation leaves the probe's key on a unit whose target has restarted. The registration has raised
+// PRgeneration again, so only that key shows the restart to the next leader if the restore is refused.
+func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.Unit) ([]base.History, error) {
+	histories, err := units.CheckIncarnation(ctx, d.session, unit)
+	d.isProbing = err != nil || !d.hasRestarted
+	return histories, err
 }
 
 // openProbe makes the logical unit readable, and returns what its keys show.
@@ -79,6 +88,11 @@ func (d *thirdPartyDevice) openProbe(ctx context.Context, unit *metadata.Unit) (
 	if err != nil {
 		return found, err
 	}
+	generation, err := session.ReadGeneration(ctx)
+	if err != nil {
+		return found, err
+	}
+	d.hasRestarted = generation < max(unit.Target.Generation, 1) || slices.Contains(keys, units.ProbeKey)
 	for _, key := range keys {
 		if term, isLeader := key.LeaderTerm(); isLeader {
 			found.Term = max(found.Term, term)
