@@ -141,7 +141,7 @@ See [snapshot-metadata](decisions/snapshot-metadata.md).
    An unreadable block stops an image's move, instead of being left for last. Frozen layers are copied inside the guest's pause.
    Every restore forgets the copies of a spread snapshot. No move was timed. No conversion with layers was tested with a fault.
 2. A [restore](decisions/snapshot-restore.md) from a backup does not follow a later relocation or flatten, as for a plain image.
-   Untested: such a restore when the units were lost inside a rollback, a move or a removal. A new head whose nearest ancestor on an old disk is half removed would stay blocked. `check --deep` fails after 50 s, and is not timed.
+   Untested: such a restore when the units were lost inside a rollback, a move or a removal. `check --deep` fails after 50 s, and is not timed.
 3. No test reaches the check of a replica's release. The random runs of `test/cluster` have no spread, no resize and no image above 16 MiB; only scripts do.
 4. Every deletion searches all of an image's extents for zeros, with one command for each. A later deletion restarts that pass.
 5. An operation on a sole archive member that is down waits 15 s before it fails. A snapshot's [pause](decisions/snapshot-gate.md#the-pause) takes several rounds of the servers, one after the other.

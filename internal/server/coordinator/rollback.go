@@ -54,7 +54,10 @@ func (c *Coordinator) finishRollback(ctx context.Context, id base.FileID) error 
 	if image.Layering.RollbackTarget == 0 {
 		return nil
 	}
-	err := c.addLayersToUnits(ctx, start, image.Layering.Layer)
+	err := c.emptyDeletedParents(image.Layering.Layer)
+	if err == nil {
+		err = c.addLayersToUnits(ctx, start, image.Layering.Layer)
+	}
 	for offset := base.FileOffset(0); err == nil && !mutation.IsDisabled(mutation.ZeroOnRollback); {
 		var extents []base.Extent
 		if c.View(func(state *metadata.State) { extents = state.ListRollbackExtents(id, offset) }); len(extents) == 0 {
