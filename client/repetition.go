@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/atomicfile"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
@@ -45,11 +45,13 @@ type Progress struct {
 	processIndex                  atomic.Uint64 // Of the first attempt.
 }
 
-// Mutation identifies the data of a write by its CRC-32C. A discard or a zeroing has no Checksum.
+// Mutation identifies the data of a write by its Checksum: the low 32 bits of its XXH3-64 with the seed ChecksumKey, or 1 if those are 0.
+// ChecksumKey is random, and unknown to the author of the data. A write without one identifies nothing. A discard or a zeroing needs neither.
 type Mutation struct {
 	Offset, Length int64
 	Checksum       uint32
 	IsZeroing      bool
+	ChecksumKey    uint64
 }
 
 // processRecord lets a process use the claims of its predecessor in the retention directory.
@@ -191,7 +193,7 @@ func (n *inode) hasOnlyOwnData(request *Request) (bool, error) {
 		if mutation.IsZeroing {
 			err = n.compareRange(&Request{Operation: OperationWriteZeroes, requestState: requestState{file: request.file}}, fileRange.Intersect(submitted))
 		} else {
-			err = n.compareChecksum(request.file, fileRange, mutation.Checksum)
+			err = n.compareChecksum(request.file, fileRange, datahash.Key(mutation.ChecksumKey), mutation.Checksum)
 		}
 		if err == nil {
 			intact.Insert(base.Extent{Range: fileRange, State: base.NoneData})
@@ -217,11 +219,14 @@ func (n *inode) compareRange(request *Request, fileRange base.FileRange) error {
 	})
 }
 
-func (n *inode) compareChecksum(file *File, fileRange base.FileRange, expected uint32) error {
-	var checksum uint32
+func (n *inode) compareChecksum(file *File, fileRange base.FileRange, key datahash.Key, expected uint32) error {
+	if key == datahash.NoKey {
+		return errUnsafeRepetition
+	}
+	digest := key.NewDigest()
 	return n.scanRange(file, fileRange, func(part base.FileRange, actual []byte) bool {
-		checksum = crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), actual)
-		return part.End < fileRange.End || checksum == expected
+		digest.AddData(actual)
+		return part.End < fileRange.End || digest.GetHash() == expected
 	})
 }
 

@@ -3,12 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/retention"
@@ -37,10 +37,13 @@ type savedWrite struct {
 	session *initiator.Session
 }
 
+// sectorKey is that of savedWrite.checksums, which never leave the process.
+var sectorKey = datahash.NewKey()
+
 func computeSectorChecksums(data []byte) []uint32 {
 	checksums := make([]uint32, 0, len(data)/base.SectorSize)
 	for sector := range slices.Chunk(data, base.SectorSize) {
-		checksums = append(checksums, crc32.ChecksumIEEE(sector))
+		checksums = append(checksums, sectorKey.ComputeHash(sector))
 	}
 	return checksums
 }

@@ -25,4 +25,18 @@ func NewKey() Key {
 }
 
 // ComputeHash returns the hash of data. It is never 0.
-func (k Key) ComputeHash(data []byte) uint32 { return max(1, uint32(xxh3.HashSeed(data, uint64(k)))) }
+func (k Key) ComputeHash(data []byte) uint32 { return truncateHash(xxh3.HashSeed(data, uint64(k))) }
+
+func truncateHash(hash uint64) uint32 { return max(1, uint32(hash)) }
+
+// Digest is Key.ComputeHash for data in several parts.
+type Digest struct{ state *xxh3.Hasher }
+
+// NewDigest returns the Digest of no data.
+func (k Key) NewDigest() Digest { return Digest{xxh3.NewSeed(uint64(k))} }
+
+// AddData appends data.
+func (d Digest) AddData(data []byte) { _, _ = d.state.Write(data) } // It never fails.
+
+// GetHash returns the hash of the data so far.
+func (d Digest) GetHash() uint32 { return truncateHash(d.state.Sum64()) }

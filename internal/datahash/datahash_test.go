@@ -22,6 +22,16 @@ func TestHashIsStable(t *testing.T) {
 	require.Equal(t, crc32.Checksum(newBlock(1), castagnoliTable), crc32.Checksum(newBlock(2), castagnoliTable))
 }
 
+func TestDigestEqualsTheHashOfItsParts(t *testing.T) {
+	block, key := newBlock(1), NewKey()
+	for length := range len(block) {
+		digest := key.NewDigest()
+		digest.AddData(block[:length/3])
+		digest.AddData(block[length/3 : length])
+		require.Equal(t, digest.GetHash(), key.ComputeHash(block[:length]))
+	}
+}
+
 func BenchmarkBlock(b *testing.B) {
 	block, key := newBlock(1), NewKey()
 	for name, computeChecksum := range map[string]func() uint32{

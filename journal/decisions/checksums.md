@@ -42,6 +42,11 @@ What remains, for blocks that an earlier release wrote:
 - The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
 - If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more.
 
+## Other uses
+
+The agent's resend table has a key for each file, and a client one for each process. The key must outlast the agent, so it is in the file; SHA-256 would need none, but a slot has only 32 bits for it.
+An entry from 0.4.0 matches by its CRC, which only makes a request compare instead of write. If that agent crashed with two overlapping writes of equal CRC in flight, one of them unsent, each can get the other's entry.
+
 ## Tests
 
 Each sector of `bench`, of the virtual-time cluster and of the ring's tests now ends with its own CRC-32C, so all their blocks have one CRC.

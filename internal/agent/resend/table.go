@@ -16,6 +16,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/datahash"
 )
 
 const (
@@ -26,8 +27,6 @@ const (
 	// maxOverwriteCount bounds Entry.overwrites. A repetition fails if it would replace a forgotten one.
 	maxOverwriteCount = 16
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // key is what a repetition has in common with its original.
 type key struct {
@@ -48,6 +47,24 @@ type slot struct {
 	progress client.Progress
 }
 
+// tableFile is the whole file. That of release 0.4.0 ends after the slots.
+type tableFile struct {
+	slots [slotCount]slot
+	// A slot up to lastCRCSequence has the CRC-32C of its data as checksum, and any later one the hash with hashKey. hashKey is set last.
+	lastCRCSequence uint64
+	hashKey         atomic.Uint64
+}
+
+func (f *tableFile) initializeKey() {
+	if f.hashKey.Load() != 0 {
+		return
+	}
+	for index := range f.slots {
+		f.lastCRCSequence = max(f.lastCRCSequence, f.slots[index].sequence.Load())
+	}
+	f.hashKey.Store(uint64(datahash.NewKey()))
+}
+
 // Connection is one connection of the guest.
 type Connection struct {
 	// IsOpen reports whether the guest can still send requests on it.
@@ -63,6 +80,7 @@ type Entry struct {
 	completionIndex uint64
 	// overwrites are the guest's modifications of its range since, newest last.
 	overwrites []client.Mutation
+	hasCRC     bool // See tableFile.lastCRCSequence.
 }
 
 // GetProgress returns the progress that all attempts share. It is valid until Table.Complete.
@@ -71,7 +89,8 @@ func (e *Entry) GetProgress() *client.Progress { return &e.progress }
 // Table holds the entries of one attachment in a mapped file. It is safe for concurrent use.
 type Table struct {
 	mutex           sync.Mutex
-	memory          []byte   // Nil once it is unmapped.
+	memory          []byte // Nil once it is unmapped.
+	hashKey         datahash.Key
 	entries         []*Entry // In the order of their sequences.
 	freeSlots       []*slot
 	completionCount uint64
@@ -81,7 +100,7 @@ type Table struct {
 
 // Open creates the file at path, or continues the one that an earlier process has left.
 func Open(path string) (*Table, error) {
-	const size = slotCount * int(unsafe.Sizeof(slot{}))
+	const size = int(unsafe.Sizeof(tableFile{}))
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -94,18 +113,22 @@ func Open(path string) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate and map %d bytes of %s: %w", size, path, err)
 	}
-	slots := unsafe.Slice((*slot)(unsafe.Pointer(&t.memory[0])), slotCount)
-	for index := range slots {
-		if s := &slots[index]; s.sequence.Load() != 0 {
-			t.entries = append(t.entries, &Entry{slot: s})
+	content := (*tableFile)(unsafe.Pointer(&t.memory[0]))
+	content.initializeKey()
+	t.hashKey, t.lastSequence = datahash.Key(content.hashKey.Load()), content.lastCRCSequence
+	for index := range content.slots {
+		if s := &content.slots[index]; s.sequence.Load() != 0 {
+			t.entries = append(t.entries, &Entry{slot: s, hasCRC: s.sequence.Load() <= content.lastCRCSequence})
 		} else {
 			t.freeSlots = append(t.freeSlots, s)
 		}
 	}
 	slices.SortFunc(t.entries, func(a, b *Entry) int { return cmp.Compare(a.sequence.Load(), b.sequence.Load()) })
 	for index, e := range t.entries {
-		recordOverwrite(t.entries[:index], e.key)
-		t.lastSequence = e.sequence.Load()
+		if !e.hasCRC || e.operation != block.Write { // A CRC cannot show that the range has the guest's own data.
+			t.recordOverwrite(t.entries[:index], e.key)
+		}
+		t.lastSequence = max(t.lastSequence, e.sequence.Load())
 	}
 	return t, nil
 }
@@ -127,14 +150,29 @@ func (t *Table) unmapIfUnused() {
 
 func (e *Entry) isPending() bool { return e.pendingCount > 0 }
 
-func newKey(request *block.Request) key {
+func (t *Table) newKey(request *block.Request) key {
 	k := key{offset: request.Offset, length: request.Length, identity: request.Identity, operation: request.Operation}
-	if k.identity == 0 {
-		for _, buffer := range request.Buffers {
-			k.checksum = crc32.Update(k.checksum, castagnoliTable, buffer)
-		}
+	if k.identity == 0 && len(request.Buffers) > 0 {
+		k.checksum = t.hashKey.ComputeHash(joinBuffers(request))
 	}
 	return k
+}
+
+// joinBuffers returns the data of a write. That of NBD, whose requests have no identity, is in one buffer.
+func joinBuffers(request *block.Request) []byte {
+	if len(request.Buffers) == 1 {
+		return request.Buffers[0]
+	}
+	return slices.Concat(request.Buffers...)
+}
+
+// mayBeOriginal reports whether request, whose key is k, can repeat e. An equal CRC only makes the request compare or fail instead of writing.
+func (e *Entry) mayBeOriginal(k key, request *block.Request) bool {
+	if e.key == k || !e.hasCRC || k.identity != 0 {
+		return e.key == k
+	}
+	k.checksum = e.checksum
+	return e.key == k && crc32.Checksum(joinBuffers(request), crc32.MakeTable(crc32.Castagnoli)) == e.checksum
 }
 
 // isOverwriteOf reports whether k, which follows e, belongs in its overwrites.
@@ -143,8 +181,8 @@ func (k key) isOverwriteOf(e *Entry) bool {
 }
 
 // recordOverwrite adds k to the overwrites of each of entries that it overlaps.
-func recordOverwrite(entries []*Entry, k key) {
-	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, IsZeroing: k.operation != block.Write}
+func (t *Table) recordOverwrite(entries []*Entry, k key) {
+	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, ChecksumKey: uint64(t.hashKey), IsZeroing: k.operation != block.Write}
 	for _, e := range entries {
 		if k.isOverwriteOf(e) {
 			e.overwrites = append(e.overwrites[max(0, len(e.overwrites)+1-maxOverwriteCount):], overwrite)
@@ -155,7 +193,7 @@ func recordOverwrite(entries []*Entry, k key) {
 // Add returns the entry of the request that request repeats, or a new one. A match moves to connection, so it counts once.
 // Without an identity a match may be a new request, so it may replace the guest's own overwrites.
 func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, overwrites []client.Mutation, _ error) {
-	k := newKey(request)
+	k := t.newKey(request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
@@ -165,7 +203,7 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 	if k.identity == 0 || request.Flags&block.Resubmitted != 0 {
 		// The newest match counts, because the overwrites of an older one may precede the original.
 		for _, e := range t.entries {
-			if e.key == k && e.connection != connection && (e.connection == nil || !e.connection.IsOpen()) {
+			if e.mayBeOriginal(k, request) && e.connection != connection && (e.connection == nil || !e.connection.IsOpen()) {
 				entry = e
 			}
 		}
@@ -195,8 +233,9 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 	}
 	t.entries = append(t.entries, entry)
 	overwrites = slices.Clone(entry.overwrites)
-	recordOverwrite(t.entries, k)
+	t.recordOverwrite(t.entries, k)
 	t.lastSequence++
+	entry.checksum, entry.hasCRC = k.checksum, false
 	entry.sequence.Store(t.lastSequence)
 	entry.connection, entry.tag, entry.overwrites = connection, request.Tag, nil
 	entry.pendingCount++

@@ -1,16 +1,24 @@
 package resend
 
 import (
+	"hash/crc32"
+	"os"
 	"path/filepath"
 	"testing"
 	"unsafe"
 
 	"github.com/fencefs/fencefs/internal/block"
+	"github.com/fencefs/fencefs/internal/crctrailer"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
 func newWrite(tag uint64, offset int64, data string) *block.Request {
 	return &block.Request{Operation: block.Write, Tag: tag, Offset: offset, Length: int64(len(data)), Buffers: [][]byte{[]byte(data)}}
+}
+
+// newTrailedWrite returns a write at offset 0 with the same CRC-32C for each version.
+func newTrailedWrite(tag uint64, version byte) *block.Request {
+	return newWrite(tag, 0, string(crctrailer.SetTrailer([]byte{version, 0, 0, 0, 0})))
 }
 
 // addAndComplete reports whether request got the progress of an earlier one.
@@ -45,6 +53,7 @@ func TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition(t *testing.T) {
 		"resent":                  {requests{original, newWrite(2, 8, "data")}, requests{newWrite(1, 16, "data"), original}, true},
 		"resent a second time":    {requests{original}, requests{original, original}, false},
 		"other data":              {requests{original}, requests{newWrite(1, 0, "edit")}, false},
+		"other data, equal CRC":   {requests{newTrailedWrite(1, 1)}, requests{newTrailedWrite(1, 2)}, false},
 		"reused tag":              {requests{original, newWrite(1, 8, "data")}, requests{original}, false},
 		"answered overwrite":      {requests{newWrite(2, 0, "edit"), original, newWrite(1, 8, "data")}, requests{original}, false},
 		"overwritten":             {requests{original, newWrite(2, 0, "edit")}, requests{original}, true},
@@ -93,8 +102,31 @@ func TestOverwriteWhoseReplyWasReadSurvivesARestart(t *testing.T) {
 	entry, overwrites, err := table.Add(connection, newWrite(1, 0, "data"))
 	require.NoError(t, err)
 	table.Complete(entry)
-	if expected := newKey(newWrite(2, 0, "edit")).checksum; len(overwrites) != 1 || overwrites[0].Checksum != expected {
+	if expected := table.newKey(newWrite(2, 0, "edit")).checksum; len(overwrites) != 1 || overwrites[0].Checksum != expected {
 		t.Errorf("the overwrites are %+v; expected one with checksum %d", overwrites, expected)
+	}
+}
+
+func TestTableOfAnEarlierReleaseMatchesButProvesNoOverwrite(t *testing.T) {
+	path, connection := filepath.Join(t.TempDir(), "table"), &Connection{}
+	table, err := Open(path)
+	require.NoError(t, err)
+	requests := []*block.Request{newWrite(1, 0, "data"), newWrite(2, 0, "edit")}
+	for index, request := range requests {
+		addAndComplete(t, table, connection, request)
+		table.entries[index].checksum = crc32.Checksum(request.Buffers[0], crc32.MakeTable(crc32.Castagnoli))
+	}
+	table.Close()
+	require.NoError(t, os.Truncate(path, int64(unsafe.Sizeof(tableFile{}.slots))))
+	for _, request := range []*block.Request{requests[0], requests[0], requests[1]} {
+		table, err = Open(path)
+		require.NoError(t, err)
+		entry, overwrites, err := table.Add(connection, request)
+		require.NoError(t, err)
+		require.Equal(t, *(*uint64)(unsafe.Pointer(entry.GetProgress())), 1)
+		require.Equal(t, len(overwrites) > 0, request == requests[1]) // This release has hashed the repetition of the first.
+		table.Complete(entry)
+		table.Close()
 	}
 }
 
