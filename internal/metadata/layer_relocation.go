@@ -82,10 +82,16 @@ func (r layeredRelocation) selectHome() (base.UnitID, error) {
 	for _, unit := range units {
 		candidates = append(candidates, unit.ID)
 	}
+	var suitable []Unit
 	for _, id := range candidates {
 		if unit, _ := r.state.units.Get(id); !r.mustLeave(id) && unit.acceptsAllocations() && unit.checkSupportsLayers() == nil && r.state.IsUnitReady(unit) {
-			return id, nil
+			suitable = append(suitable, unit)
 		}
+	}
+	if targets, err := r.state.selectTargets(r.image, suitable); err != nil {
+		return 0, err
+	} else if len(targets) > 0 {
+		return targets[0].ID, nil
 	}
 	if r.Flattens && r.image.Layering.PlainFrom != 0 {
 		return 0, fmt.Errorf("%w: clone %q has snapshots, so it is flattened only to a unit that its template does not use; add one, or delete the snapshots", ErrLayered, r.image.Image.Name)

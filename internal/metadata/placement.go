@@ -49,8 +49,9 @@ func (s *State) assignHomeUnit(file *File) error {
 
 // selectHomeUnit returns the unit with the most free space per file and per GiB of image size, discounted by load, preferring
 // units in service, and among those the ones with all of their copies and with headroom.
-func (s *State) selectHomeUnit() (Unit, error) {
-	candidates := s.listAllocatableUnits()
+func (s *State) selectHomeUnit() (Unit, error) { return s.selectHomeAmong(s.listAllocatableUnits()) }
+
+func (s *State) selectHomeAmong(candidates []Unit) (Unit, error) {
 	if len(candidates) == 0 {
 		return Unit{}, fmt.Errorf("%w: no unit accepts allocations", ErrNoSpace)
 	}
@@ -114,14 +115,14 @@ func (s *State) getPlacement(file File, r base.FileRange) (base.UnitID, uint64) 
 
 // selectUnit returns a ready unit with zeroed space for length bytes. That is preferred if it has headroom. Otherwise
 // it is a unit with headroom, or else with a whole run, or else with any space. Of those it prefers one that the file
-// already depends on, and then the emptiest.
+// already depends on, and then the emptiest. A unit with fewer current copies comes last, and never for a relocation.
 func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, policy spillPolicy) (base.UnitID, error) {
 	canHold := func(unit Unit) bool {
 		return unit.acceptsAllocations() && (!file.IsLayered() || unit.checkSupportsLayers() == nil)
 	}
 	hasFreeSpace := func(candidate base.UnitID) bool {
 		unit, _ := s.units.Get(candidate)
-		return canHold(unit) && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0
+		return canHold(unit) && s.IsUnitReady(unit) && s.GetUnitSpace(candidate).Free() > 0 && (policy != spillWhenFull || s.checkKeepsCopies(file, unit) == nil)
 	}
 	hasHeadroom := func(candidate base.UnitID) bool { return s.hasHeadroom(candidate) && hasFreeSpace(candidate) }
 	hasWholeRun := func(candidate base.UnitID) bool {
@@ -134,7 +135,7 @@ func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, poli
 	selected := preferred
 	if !criteria[0](selected) {
 		candidates, index := s.listSpillUnits(file.ID, preferred), -1
-		for _, isSuitable := range criteria {
+		for _, isSuitable := range s.preferEqualCopies(preferred, criteria) {
 			if index < 0 {
 				index = slices.IndexFunc(candidates, isSuitable)
 			}
@@ -143,7 +144,7 @@ func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, poli
 		case index >= 0:
 			selected = candidates[index]
 		case slices.ContainsFunc(s.units.Values(), func(unit Unit) bool { return canHold(unit) && s.GetUnitSpace(unit.ID).Free() > 0 }):
-			return 0, fmt.Errorf("%w: every unit in service is full", ErrUnitUnavailable)
+			return 0, fmt.Errorf("%w: every unit in service is full, or has fewer current copies than the data to move", ErrUnitUnavailable)
 		default:
 			return 0, s.getShortageError()
 		}

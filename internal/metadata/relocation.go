@@ -150,11 +150,15 @@ func (c BeginRelocation) selectHome(s *State, file File) (base.UnitID, error) {
 		return cmp.Or(c.Destination, file.HomeUnit), nil
 	}
 	for id := range s.usage.Scan(file.ID) {
-		if unit, _ := s.units.Get(id); unit.acceptsAllocations() && s.GetClusterVersion() >= base.ClusterVersion2 {
+		if unit, _ := s.units.Get(id); unit.acceptsAllocations() && s.checkKeepsCopies(file, unit) == nil && s.GetClusterVersion() >= base.ClusterVersion2 {
 			return id, nil
 		}
 	}
-	unit, err := s.selectHomeUnit()
+	targets, err := s.selectTargets(file, s.listAllocatableUnits())
+	if err != nil {
+		return 0, err
+	}
+	unit, err := s.selectHomeAmong(targets)
 	if err != nil {
 		return 0, err
 	}
@@ -185,7 +189,7 @@ func (c BeginRelocation) checkUnits(s *State, file File) error {
 	case required > free:
 		return fmt.Errorf("%w: unit %q has %d bytes free and needs %d", s.getShortageError(), unit.Name, free, required)
 	default:
-		return s.checkUnitReady(unit)
+		return cmp.Or(s.checkUnitReady(unit), s.checkKeepsCopies(file, unit))
 	}
 }
 

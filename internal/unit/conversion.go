@@ -27,9 +27,12 @@ type conversionState struct {
 	engine               store.Engine
 	storeOptions         store.Options
 	verificationRequests chan struct{}
-	verifiedEpoch        control.Epoch
-	failure              error
-	failureTime          time.Time
+	// requestedID is the latest control.ConversionRequest.VerificationID, and verifiedID that of verifiedEpoch.
+	requestedID, verifiedID uint64
+	verifiedEpoch           control.Epoch
+	cancelVerification      context.CancelFunc // Nil before the first.
+	failure                 error
+	failureTime             time.Time
 }
 
 func (c *conversionState) recordFailure(err error) { c.failure, c.failureTime = err, time.Now() }
@@ -43,7 +46,7 @@ func (c *conversionState) getRecentFailure() error {
 }
 
 func (c *conversionState) getStatus() control.ConversionStatus {
-	status := control.ConversionStatus{VerifiedEpoch: c.verifiedEpoch}
+	status := control.ConversionStatus{VerifiedEpoch: c.verifiedEpoch, VerificationID: c.verifiedID}
 	if err := c.getRecentFailure(); err != nil {
 		status.Error = err.Error()
 	}
@@ -132,6 +135,11 @@ func (u *unit) convertStore(request *control.ConversionRequest) error {
 // requestVerification implements control.Client.VerifyPair.
 func (u *unit) requestVerification(request *control.ConversionRequest) error {
 	return u.applyConversionRequest(request, func() error {
+		if c := &u.conversion; c.requestedID != request.VerificationID {
+			if c.requestedID, c.verifiedEpoch = request.VerificationID, 0; c.cancelVerification != nil {
+				c.cancelVerification()
+			}
+		}
 		select {
 		case u.conversion.verificationRequests <- struct{}{}:
 		default:
@@ -152,23 +160,28 @@ func (u *unit) runVerifications(ctx context.Context) {
 }
 
 func (u *unit) verifyPair(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	before := u.volume.GetStatus()
 	u.mutex.Lock()
+	id := u.conversion.requestedID
+	u.conversion.cancelVerification = cancel
 	isDue := before.State == control.MirrorSynchronized && before.Epoch != u.conversion.verifiedEpoch && u.conversion.getRecentFailure() == nil
 	u.mutex.Unlock()
 	if !isDue {
 		return
 	}
 	err := u.volume.VerifyPair(ctx)
-	if after := u.volume.GetStatus(); after.State != before.State || after.Epoch != before.Epoch || ctx.Err() != nil {
-		return // The leader asks again in the next epoch.
-	}
+	after := u.volume.GetStatus()
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if after.State != before.State || after.Epoch != before.Epoch || ctx.Err() != nil {
+		return // The leader asks again.
+	}
 	if err != nil {
 		u.node.Logger.Error("cannot verify the pair for its conversion", "error", err)
 		u.conversion.recordFailure(err)
 		return
 	}
-	u.conversion.verifiedEpoch = before.Epoch
+	u.conversion.verifiedEpoch, u.conversion.verifiedID = before.Epoch, id
 }

@@ -1,10 +1,13 @@
 package units
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -15,16 +18,32 @@ import (
 // Only the mode of a conversion is replicated. Each step follows from it and from the replicas' statuses, so a new
 // leader continues anywhere. A replica of a pair is emptied only after all of these, within one term:
 //
-//  1. In its last epoch, the primary found every block intact on both replicas.
+//  1. In its last epoch, the primary found every block intact on both replicas, and the conversion has waited for nothing else since that began.
 //  2. The other replica passed the checks of any failover, and a committed epoch has only that one in sync.
 //  3. The other replica serves in that epoch.
 
 // conversionProgress is what one term knows about the conversion of a unit.
 type conversionProgress struct {
-	// discardSet is the set that this leader has proposed in order to empty its secondary, or nil.
-	discardSet atomic.Pointer[base.ReplicaSet]
+	discard atomic.Pointer[discardPlan]
+	// verification is the one that this leader has requested, if the conversion has taken no other step since. Only convertUnit uses it.
+	verification verification
 	// step describes what the conversion does or waits for.
 	step atomic.Pointer[string]
+}
+
+// maxVerificationAge bounds the time from the end of a verification to the emptying that relies on it.
+const maxVerificationAge = time.Minute
+
+// discardPlan is a set that this leader has proposed in order to empty its secondary. A secondary that returns after deadline resynchronizes instead.
+type discardPlan struct {
+	set      base.ReplicaSet
+	deadline time.Time
+}
+
+type verification struct {
+	id uint64
+	// endTime is when the leader first saw its result.
+	endTime time.Time
 }
 
 // GetConversionStep describes what the conversion of a unit does or waits for, or returns "" without one.
@@ -42,8 +61,8 @@ func (m *Manager) GetConversionStep(unit metadata.Unit) string {
 
 // isDiscardDue reports whether the replica at address must empty its store before it follows the primary of unit.
 func (l *link) isDiscardDue(unit metadata.Unit, address metadata.Replica) bool {
-	set := l.conversion.discardSet.Load()
-	return set != nil && *set == unit.Mirror && unit.Conversion != metadata.ConversionNone && !unit.IsInSync(address) &&
+	plan := l.conversion.discard.Load()
+	return plan != nil && plan.set == unit.Mirror && time.Now().Before(plan.deadline) && unit.Conversion != metadata.ConversionNone && !unit.IsInSync(address) &&
 		l.explainUnfitReplica(unit.GetPrimary()) == ""
 }
 
@@ -51,15 +70,17 @@ func (l *link) convertUnit(ctx context.Context) {
 	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
 		var step string
 		var err error
+		previous := l.conversion.verification
+		l.conversion.verification = verification{}
 		if unit.Conversion != metadata.ConversionNone {
-			step, err = l.advanceConversion(ctx, unit, isReady)
+			step, err = l.advanceConversion(ctx, unit, isReady, previous)
 		}
 		l.conversion.step.Store(&step)
 		l.logFailure(ctx, "cannot advance the conversion", err)
 	})
 }
 
-func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isReady bool) (step string, err error) {
+func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isReady bool, previous verification) (step string, err error) {
 	statuses, _ := l.listStatuses(unit)
 	primary := l.findServingPrimary(unit)
 	if step := explainReplicaWait(unit, statuses); step != "" {
@@ -86,11 +107,19 @@ func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isRead
 		return "waiting for a second replica", nil
 	case len(unit.Replicas) == 1:
 		return "copying the empty store", primary.client.ConvertStore(ctx, primaryStatus.ProcessID)
-	case primaryStatus.Conversion.VerifiedEpoch != unit.Mirror.Epoch:
-		return "verifying both replicas", primary.client.VerifyPair(ctx, primaryStatus.ProcessID)
-	default:
-		return "emptying replica " + unit.Replicas[index].Name, l.excludeForConversion(unit, index)
+	case primaryStatus.SupportedVersion < base.ClusterVersion8: // It would report the verification of an earlier conversion.
+		return "waiting for the upgrade of replica " + unit.GetPrimary().Name, nil
 	}
+	current := &l.conversion.verification
+	if *current = previous; current.id == 0 || !current.endTime.IsZero() && time.Since(current.endTime) > maxVerificationAge {
+		*current = verification{id: max(1, rand.Uint64())}
+	}
+	if result := primaryStatus.Conversion; result.VerifiedEpoch != unit.Mirror.Epoch || result.VerificationID != current.id {
+		current.endTime = time.Time{}
+		return "verifying both replicas", primary.client.VerifyPair(ctx, primaryStatus.ProcessID, current.id)
+	}
+	current.endTime = cmp.Or(current.endTime, time.Now())
+	return "emptying replica " + unit.Replicas[index].Name, l.excludeForConversion(unit, index)
 }
 
 // explainReplicaWait returns "" if every replica answers, is in sync, and can be converted.
@@ -145,7 +174,7 @@ func (l *link) excludeForConversion(unit metadata.Unit, index int) error {
 	if !isAllowed {
 		return err
 	}
-	l.conversion.discardSet.Store(&next)
+	l.conversion.discard.Store(&discardPlan{next, l.conversion.verification.endTime.Add(maxVerificationAge)})
 	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{
 		Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name,
 		IsOptional: l.leader.GetClusterVersion() >= base.ClusterVersion8,
