@@ -27,6 +27,8 @@ type RestoreInput struct {
 	HostRemovals []HostRemoval
 	// ComputeChecksum returns the RecordedMove.Checksum of what an extent on one of Units holds now.
 	ComputeChecksum func(base.Extent) (uint32, error)
+	// ComputeDigest returns a cryptographic hash of the same. The checksum is a CRC, which different data can share.
+	ComputeDigest func(base.Extent) ([32]byte, error)
 }
 
 // RestoredUnit is the present state of one unit of a backup.

@@ -301,14 +301,54 @@ func (r *storageRestore) inferOutcome(move *tracedMove) (moveOutcome, error) {
 			continue
 		}
 		checksum, err := r.input.ComputeChecksum(side.extent)
-		if err != nil || checksum == move.Checksum {
-			return side.ifUnchanged, err
+		if err != nil {
+			return moveUndecided, err
+		}
+		if checksum == move.Checksum {
+			return r.confirmOutcome(move, side.ifUnchanged)
 		}
 		if !r.mayBeSplit(move.RelocationID) {
 			return side.ifChanged, nil
 		}
 	}
 	return moveUndecided, nil
+}
+
+// confirmOutcome returns outcome, which rests on an equal checksum, unless the copies differ in a way that checksums do not show.
+func (r *storageRestore) confirmOutcome(move *tracedMove, outcome moveOutcome) (moveOutcome, error) {
+	if _, isSourcePresent := r.input.Units[move.Source.Unit]; !isSourcePresent {
+		return outcome, nil
+	}
+	intactSource := move.intactSource
+	if !move.isSourceKnown {
+		intactSource = r.reused.ListGaps(move.Source.Unit, move.Source.StorageRange())
+	}
+	for _, sourceStorage := range intactSource {
+		for _, targetStorage := range move.intactTarget {
+			blocks := clipToStorage(move.Source, sourceStorage).Range.Intersect(clipToStorage(move.Target, targetStorage).Range)
+			if blocks.IsEmpty() {
+				continue
+			}
+			if isHidden, err := r.hasHiddenDifference(move.Source.Clip(blocks), move.Target.Clip(blocks)); isHidden || err != nil {
+				return moveUndecided, err
+			}
+		}
+	}
+	return outcome, nil
+}
+
+// hasHiddenDifference reports whether source and target have equal checksums, but different content.
+func (r *storageRestore) hasHiddenDifference(source, target base.Extent) (bool, error) {
+	if isEqual, err := compareExtents(r.input.ComputeDigest, source, target); isEqual || err != nil {
+		return false, err
+	}
+	return compareExtents(r.input.ComputeChecksum, source, target)
+}
+
+func compareExtents[Hash comparable](computeHash func(base.Extent) (Hash, error), first, second base.Extent) (isEqual bool, err error) {
+	firstHash, firstErr := computeHash(first)
+	secondHash, secondErr := computeHash(second)
+	return firstHash == secondHash, cmp.Or(firstErr, secondErr)
 }
 
 // mayBeSplit reports whether an earlier restore may have kept a part of each copy. A changed one then says nothing about the other.
@@ -338,9 +378,8 @@ func (r *storageRestore) differsFromUnchangedTarget(move *tracedMove) bool {
 	}
 	return slices.ContainsFunc(move.intactSource, func(storage base.DeviceRange) bool {
 		part := clipToStorage(move.Source, storage)
-		source, sourceErr := r.input.ComputeChecksum(part)
-		target, targetErr := r.input.ComputeChecksum(move.Target.Clip(part.Range))
-		return sourceErr == nil && targetErr == nil && source != target
+		isEqual, err := compareExtents(r.input.ComputeChecksum, part, move.Target.Clip(part.Range))
+		return err == nil && !isEqual // A difference that the checksum misses may be a change of the target.
 	})
 }
 
@@ -349,12 +388,10 @@ func (r *storageRestore) compareUnrecordedCopies(move *tracedMove) (moveOutcome,
 	if _, isSourcePresent := r.input.Units[move.Source.Unit]; !isSourcePresent {
 		return moveUndecided, nil
 	}
-	source, sourceErr := r.input.ComputeChecksum(move.Source)
-	target, targetErr := r.input.ComputeChecksum(move.Target)
-	if source != target {
-		return moveUndecided, cmp.Or(sourceErr, targetErr)
+	if isEqual, err := compareExtents(r.input.ComputeDigest, move.Source, move.Target); !isEqual || err != nil {
+		return moveUndecided, err
 	}
-	return moveAbandoned, cmp.Or(sourceErr, targetErr)
+	return moveAbandoned, nil
 }
 
 // mapStorage maps the file to the parts of extent that no file owns.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
 	"iter"
@@ -53,6 +54,8 @@ type restoreModel struct {
 	devices   map[deviceBlock]blockContent
 	logs      map[base.UnitID][]ReuseRecord
 	lastValue uint32
+	// hasCRCTrailers gives all data the same checksum.
+	hasCRCTrailers bool
 	// hasUnsharedRecord marks the targets of moves that a source has not recorded. Package units reports their loss.
 	hasUnsharedRecord map[base.UnitID]bool
 	backup            *State
@@ -92,9 +95,19 @@ func scanBlocks(extents ...base.Extent) iter.Seq2[base.FileOffset, deviceBlock] 
 func (m *restoreModel) computeChecksum(extent base.Extent) (uint32, error) {
 	hash := crc32.NewIEEE()
 	for _, block := range scanBlocks(extent) {
-		fmt.Fprint(hash, m.devices[block])
+		if !m.hasCRCTrailers {
+			fmt.Fprint(hash, m.devices[block])
+		}
 	}
 	return hash.Sum32(), nil
+}
+
+func (m *restoreModel) computeDigest(extent base.Extent) ([sha256.Size]byte, error) {
+	var content []byte
+	for _, block := range scanBlocks(extent) {
+		content = fmt.Append(content, m.devices[block])
+	}
+	return sha256.Sum256(content), nil
 }
 
 func (m *restoreModel) appendRecord(unit base.UnitID, record ReuseRecord) {
@@ -205,6 +218,7 @@ func (m *restoreModel) prepareInput() (*fixture, RestoreInput) {
 	}
 	input := restored.newRestoreInput(records)
 	input.Term, input.ComputeChecksum = max(input.Term, m.Term()+RestoreTermGap), m.computeChecksum
+	input.ComputeDigest = m.computeDigest
 	return restored, input
 }
 
@@ -279,6 +293,18 @@ func TestRestoreKeepsTheNewestCopyOfEveryBlock(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRestoreNamesACopyThatChangedWithoutItsChecksum(t *testing.T) {
+	for _, course := range []relocationCourse{{outcome: "commit"}, {outcome: "commit", backupStage: 19}} {
+		m := newRestoreModel(t)
+		m.hasCRCTrailers = true
+		m.takeBackup()
+		_, second, _ := m.listUnits()
+		m.relocate(m.fileIDs[0], second, restoreModelUnitSize, course)
+		m.writeBlocks(m.fileIDs[0], 0, 1)
+		requireEqual(m.fixture, "uncertain paths", m.continueFromBackup().UncertainPaths, []string{"file0"})
+	}
 }
 
 // The second move's target is older than its source, and only the source's record would show that the file was there.

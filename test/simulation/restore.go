@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -117,6 +118,9 @@ func (c *checker) checkRestore(backup *metadata.State, backupTime time.Duration)
 		}
 	}
 	input.ComputeChecksum = func(extent base.Extent) (uint32, error) { return computeChecksum(c.readBlocks(c.state, extent)), nil }
+	input.ComputeDigest = func(extent base.Extent) ([sha256.Size]byte, error) {
+		return sha256.Sum256(fmt.Append(nil, c.readBlocks(c.state, extent))), nil
+	}
 	restored := backup.Clone()
 	report, err := restored.PrepareRestore(input)
 	if problems := restored.Check(); err != nil || len(problems) > 0 || len(report.MissingPaths) > 0 {

@@ -5,6 +5,7 @@ package inference
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -169,17 +170,27 @@ func (p *planner) buildInput(ctx context.Context) metadata.RestoreInput {
 		}
 	}
 	input.ComputeChecksum = func(extent base.Extent) (checksum uint32, err error) {
-		unit := p.present[extent.Unit]
-		for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += reuselog.MaxReadSize {
-			data, err := unit.ReadBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, reuselog.MaxReadSize)))
-			if err != nil {
-				return 0, fmt.Errorf("compare the copies of a relocation on unit %s: %w", unit.Name, err)
-			}
-			checksum = reuselog.UpdateCopyChecksum(checksum, data)
-		}
-		return checksum, nil
+		err = p.scanExtent(ctx, extent, func(data []byte) { checksum = reuselog.UpdateCopyChecksum(checksum, data) })
+		return checksum, err
+	}
+	input.ComputeDigest = func(extent base.Extent) ([sha256.Size]byte, error) {
+		hash := sha256.New()
+		err := p.scanExtent(ctx, extent, func(data []byte) { hash.Write(data) })
+		return [sha256.Size]byte(hash.Sum(nil)), err
 	}
 	return input
+}
+
+func (p *planner) scanExtent(ctx context.Context, extent base.Extent, visit func(data []byte)) error {
+	unit := p.present[extent.Unit]
+	for remaining := extent.StorageRange(); !remaining.IsEmpty(); remaining.Start += reuselog.MaxReadSize {
+		data, err := unit.ReadBlocks(ctx, remaining.Intersect(base.NewRange(remaining.Start, reuselog.MaxReadSize)))
+		if err != nil {
+			return fmt.Errorf("compare the copies of a relocation on unit %s: %w", unit.Name, err)
+		}
+		visit(data)
+	}
+	return nil
 }
 
 // addOmittedMoves reports the files that may have left a full unit for one that cannot be read.
