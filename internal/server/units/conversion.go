@@ -1,7 +1,6 @@
 package units
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -18,14 +17,14 @@ import (
 // Only the mode of a conversion is replicated. Each step follows from it and from the replicas' statuses, so a new
 // leader continues anywhere. A replica of a pair is emptied only after all of these, within one term:
 //
-//  1. In its last epoch, the primary found every block intact on both replicas, and the conversion has waited for nothing else since that began.
+//  1. In its last epoch, the primary found every block intact on both replicas, for this conversion and within maxVerificationAge.
 //  2. The other replica passed the checks of any failover, and a committed epoch has only that one in sync.
 //  3. The other replica serves in that epoch.
 
 // conversionProgress is what one term knows about the conversion of a unit.
 type conversionProgress struct {
 	discard atomic.Pointer[discardPlan]
-	// verification is the one that this leader has requested, if the conversion has taken no other step since. Only convertUnit uses it.
+	// verification is the one that this leader has requested for the present conversion. Only convertUnit uses it.
 	verification verification
 	// step describes what the conversion does or waits for.
 	step atomic.Pointer[string]
@@ -42,8 +41,8 @@ type discardPlan struct {
 
 type verification struct {
 	id uint64
-	// endTime is when the leader first saw its result.
-	endTime time.Time
+	// deadline is maxVerificationAge after the leader last saw it unfinished.
+	deadline time.Time
 }
 
 // GetConversionStep describes what the conversion of a unit does or waits for, or returns "" without one.
@@ -70,17 +69,17 @@ func (l *link) convertUnit(ctx context.Context) {
 	l.runSteps(ctx, func(unit metadata.Unit, isReady bool) {
 		var step string
 		var err error
-		previous := l.conversion.verification
-		l.conversion.verification = verification{}
 		if unit.Conversion != metadata.ConversionNone {
-			step, err = l.advanceConversion(ctx, unit, isReady, previous)
+			step, err = l.advanceConversion(ctx, unit, isReady)
+		} else {
+			l.conversion.verification = verification{}
 		}
 		l.conversion.step.Store(&step)
 		l.logFailure(ctx, "cannot advance the conversion", err)
 	})
 }
 
-func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isReady bool, previous verification) (step string, err error) {
+func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isReady bool) (step string, err error) {
 	statuses, _ := l.listStatuses(unit)
 	primary := l.findServingPrimary(unit)
 	if step := explainReplicaWait(unit, statuses); step != "" {
@@ -111,14 +110,13 @@ func (l *link) advanceConversion(ctx context.Context, unit metadata.Unit, isRead
 		return "waiting for the upgrade of replica " + unit.GetPrimary().Name, nil
 	}
 	current := &l.conversion.verification
-	if *current = previous; current.id == 0 || !current.endTime.IsZero() && time.Since(current.endTime) > maxVerificationAge {
-		*current = verification{id: max(1, rand.Uint64())}
+	if time.Now().After(current.deadline) {
+		current.id = max(1, rand.Uint64())
 	}
 	if result := primaryStatus.Conversion; result.VerifiedEpoch != unit.Mirror.Epoch || result.VerificationID != current.id {
-		current.endTime = time.Time{}
+		current.deadline = time.Now().Add(maxVerificationAge)
 		return "verifying both replicas", primary.client.VerifyPair(ctx, primaryStatus.ProcessID, current.id)
 	}
-	current.endTime = cmp.Or(current.endTime, time.Now())
 	return "emptying replica " + unit.Replicas[index].Name, l.excludeForConversion(unit, index)
 }
 
@@ -174,7 +172,7 @@ func (l *link) excludeForConversion(unit metadata.Unit, index int) error {
 	if !isAllowed {
 		return err
 	}
-	l.conversion.discard.Store(&discardPlan{next, l.conversion.verification.endTime.Add(maxVerificationAge)})
+	l.conversion.discard.Store(&discardPlan{next, l.conversion.verification.deadline})
 	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{
 		Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name,
 		IsOptional: l.leader.GetClusterVersion() >= base.ClusterVersion8,

@@ -6,7 +6,7 @@
 
 **Cause.** The primary's result was valid for the whole epoch, which can last for months. The order to empty a replica did not expire either.
 
-**Fix.** The leader gives each verification an id, and forgets it at any other step. The result and the order expire a minute after the verification has ended.
+**Fix.** The leader gives each verification an id, and forgets it when the conversion ends. The result and the order expire a minute after the verification has ended.
 
 **Test.** `repeated_conversion_skips_verification.py`.
 
