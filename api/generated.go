@@ -166,13 +166,16 @@ type CreateSnapshotsRequest struct {
 	// ContentID is that of the snapshot which a single new one equals.
 	//
 	// Example: 1f0c9e5d7a3b2468
-	ContentID string   `json:"content_id,omitempty,omitzero"`
-	Names     []string `json:"names"`
+	ContentID string `json:"content_id,omitempty,omitzero"`
+
+	// ImageIDs is set by PlanSnapshots, and selects the images even if they have been renamed. The group then includes the other disks of their running guests, and omits the images that are deleted or have the snapshot.
+	ImageIDs []uint64 `json:"image_ids,omitempty,omitzero"`
+	Names    []string `json:"names"`
 
 	// Verifier is as in CreateImageRequest.
 	Verifier uint64 `json:"verifier,omitempty,omitzero"`
 
-	// Writer `writer`, unless 0, is the attachment that must still be the writer of a single image.
+	// Writer `writer`, unless 0, is the attachment that must have written a single image last.
 	Writer uint64 `json:"writer,omitempty,omitzero"`
 }
 

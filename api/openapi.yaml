@@ -1511,6 +1511,15 @@ components:
           example: 1f0c9e5d7a3b2468
           type: string
           x-go-name: ContentID
+        image_ids:
+          description: is set by PlanSnapshots, and selects the images even if they have been renamed. The group then includes the other disks of their running guests, and omits the images that are deleted or have the snapshot.
+          items:
+            format: int64
+            minimum: 0
+            type: integer
+            x-go-type: uint64
+          type: array
+          x-go-name: ImageIDs
         names:
           items:
             type: string
@@ -1524,7 +1533,7 @@ components:
           x-go-name: Verifier
           x-go-type: uint64
         writer:
-          description: '`writer`, unless 0, is the attachment that must still be the writer of a single image.'
+          description: '`writer`, unless 0, is the attachment that must have written a single image last.'
           format: int64
           minimum: 0
           type: integer

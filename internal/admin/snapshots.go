@@ -68,9 +68,12 @@ func CheckNewImageName(name string) error {
 // CreateSnapshotsRequest takes the snapshots of a group of images at one moment.
 type CreateSnapshotsRequest struct {
 	Names []string `json:"names"`
+	// ImageIDs is set by PlanSnapshots, and selects the images even if they have been renamed. The group then
+	// includes the other disks of their running guests, and omits the images that are deleted or have the snapshot.
+	ImageIDs []base.FileID `json:"image_ids,omitempty"`
 	// ContentID is that of the snapshot which a single new one equals.
 	ContentID base.ContentID `json:"content_id,omitempty"`
-	// Writer, unless 0, is the attachment that must still be the writer of a single image.
+	// Writer, unless 0, is the attachment that must have written a single image last.
 	Writer base.AttachmentID `json:"writer,omitempty"`
 	// Verifier is as in CreateImageRequest.
 	Verifier uint64 `json:"verifier,omitempty"`
@@ -80,6 +83,7 @@ type CreateSnapshotsRequest struct {
 func (r CreateSnapshotsRequest) Validate(v *config.Validator) {
 	v.Require(len(r.Names) > 0, "names is empty")
 	v.Require(r.ContentID == 0 && r.Writer == 0 || len(r.Names) == 1, "content_id and writer need one name, not %d", len(r.Names))
+	v.Require(len(r.ImageIDs) == 0 || len(r.ImageIDs) == len(r.Names) && r.ContentID == 0 && r.Writer == 0, "image_ids needs one id for each name, and excludes content_id and writer")
 	for _, name := range r.Names {
 		_, snapshot := SplitSnapshotName(name)
 		v.Require(snapshot != "", "%q names no snapshot; use IMAGE@SNAP", name)

@@ -42,6 +42,9 @@ type connection struct {
 	overwrittenRanges []base.FileRange
 	// isAdopted means that the keeper has held this connection since the previous agent.
 	isAdopted bool
+	// guard is nil unless the connection has one. heldGuard is its state under the previous agent.
+	guard     *mirrorGuard
+	heldGuard guardProgress
 	// nodeSocket is the client's end of an NBD connection of a system QEMU, or zero.
 	nodeSocket unixSocketID
 }
@@ -127,12 +130,19 @@ func (c *connection) DescribeExport(ctx context.Context, name string) (nbd.Prope
 		return a.fetchProperties(ctx), nil
 	}
 	info, err := c.server.attachments.cluster.Stat(ctx, key.Image)
-	if err == nil && c.socket != nil {
-		var imageID uint64
-		imageID, err = c.server.attachments.cluster.LookUpID(ctx, key.Image)
-		err = cmp.Or(err, c.socket.checkImage(imageID))
+	if err == nil {
+		err = c.checkSocketImage(ctx)
 	}
 	return nbd.Properties{Size: info.Size, IsReadOnly: RoleReadOnly.isDeclaredBy(key.Tag)}, explainMissingImage(key.Image, err)
+}
+
+// checkSocketImage fails if c has the socket of one image, whose name now denotes another.
+func (c *connection) checkSocketImage(ctx context.Context) error {
+	if c.socket == nil {
+		return nil
+	}
+	imageID, err := c.server.attachments.cluster.LookUpID(ctx, c.socket.Image)
+	return cmp.Or(err, c.socket.checkImage(imageID))
 }
 
 func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, error) {

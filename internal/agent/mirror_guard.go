@@ -30,6 +30,7 @@ var (
 	errNoSourceEnd      = errors.New("the migration's source has not closed the image; end it promptly after a migration, and not with SIGKILL")
 )
 
+// guardState is passed to the next agent: never renumber it.
 type guardState int32
 
 const (
@@ -49,9 +50,9 @@ type mirrorGuard struct {
 	state atomic.Int32 // A guardState. It changes under mutex.
 	held  []*block.Request
 
-	// Used only by inspectHeldRequests.
+	// Changed only by inspectHeldRequests.
 	watch       watchRecord
-	passedCount int
+	passedCount atomic.Int64
 }
 
 // watchRecord exists while an attachment has a source, and has not shown that its guest runs.
@@ -80,13 +81,40 @@ func (a *attachment) startWatchLocked(g guest.Guest) error {
 func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 	c, g := device.connection, &mirrorGuard{nbdDevice: device, ctx: ctx}
 	var err error
-	if g.watch, err = c.opened.table.records.watches.load(c.opened.key.getStoreKey()); !errors.Is(err, fs.ErrNotExist) {
-		return g, err
+	g.watch, err = c.opened.table.records.watches.load(c.opened.key.getStoreKey())
+	hasWatch := !errors.Is(err, fs.ErrNotExist)
+	if hasWatch && err != nil {
+		return nil, err
 	}
-	if c.peer.isSystemQEMU && g.hasSecondConnection() {
-		return g, nil
+	if c.isAdopted { // The order in which connections resume does not tell which came second.
+		g.setState(c.heldGuard.State)
+		g.passedCount.Store(c.heldGuard.PassedCount)
+	} else if !hasWatch && (!c.peer.isSystemQEMU || !g.hasSecondConnection()) {
+		g.setState(guardPassed)
 	}
-	return device, nil
+	if g.getState() == guardPassed {
+		return device, nil
+	}
+	c.guard = g
+	return g, nil
+}
+
+// guardProgress is what the next agent needs to continue the guard of a connection.
+type guardProgress struct {
+	State       guardState `json:"state"`
+	PassedCount int64      `json:"passed_count"`
+}
+
+// getGuardProgress reports held requests as not inspected, since the next agent gets them again.
+func (c *connection) getGuardProgress() guardProgress {
+	if c.guard == nil {
+		return guardProgress{State: guardPassed}
+	}
+	progress := guardProgress{c.guard.getState(), c.guard.passedCount.Load()}
+	if progress.State == guardInspecting {
+		progress.State = guardArmed
+	}
+	return progress
 }
 
 func (g *mirrorGuard) hasSecondConnection() bool {
@@ -129,18 +157,19 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	inspected := slices.Clone(g.held)
 	g.mutex.Unlock()
 	var refusal error
-	isPassed := false
+	isPassed, passedCount := false, g.passedCount.Load()
 	if blockjob.IsActivation(inspected[0]) {
 		inspected, refusal = inspected[:1], g.recordActivation()
 	} else {
 		inspector := blockjob.NewInspector(g.readImage)
 		refusal = g.checkSources(inspector.Classify(inspected), inspector.IsQCOW2())
-		g.passedCount += len(inspected)
-		isPassed = g.passedCount >= inspector.GetWindowSize()
+		passedCount += int64(len(inspected))
+		isPassed = passedCount >= int64(inspector.GetWindowSize())
 	}
 	if g.ctx.Err() != nil {
 		return // The client repeats its requests to the next agent.
 	}
+	g.passedCount.Store(passedCount)
 	if refusal != nil {
 		g.recordRefusal(refusal)
 	}
@@ -202,8 +231,8 @@ func (g *mirrorGuard) checkSources(risk blockjob.Risk, isQCOW2 bool) error {
 	if risk >= blockjob.RiskCopy && g.hasSecondConnection() {
 		return errSecondConnection
 	}
-	mustTake := isQCOW2 && g.passedCount == 0
-	if !mustTake && (risk == blockjob.RiskNone || risk != blockjob.RiskErasure && g.passedCount > 0) {
+	mustTake := isQCOW2 && g.passedCount.Load() == 0
+	if !mustTake && (risk == blockjob.RiskNone || risk != blockjob.RiskErasure && g.passedCount.Load() > 0) {
 		return nil
 	}
 	atArrival, err := g.querySources(false)

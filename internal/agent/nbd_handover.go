@@ -17,7 +17,7 @@ import (
 	"github.com/fencefs/fencefs/internal/vhostuser/protocol"
 )
 
-// An agent that stops in order gives the keeper two files for each NBD connection: its socket, and a memfd with its nbd.State as JSON.
+// An agent that stops in order gives the keeper two files for each NBD connection: its socket, and a memfd with its heldNBDState as JSON.
 // See journal/decisions/current-hypervisors.md.
 const (
 	handoverConnectionIndex = iota
@@ -28,17 +28,22 @@ const (
 // nbdHoldTimeout is how long a client waits for an agent that does not return.
 const nbdHoldTimeout = 10 * time.Minute
 
+type heldNBDState struct {
+	nbd.State
+	Guard guardProgress `json:"guard"`
+}
+
 // KeepConnection implements nbd.Keeper.
 func (c *connection) KeepConnection(descriptor int, state nbd.State) error {
 	if c.opened == nil || hasPollEvent(uintptr(descriptor), unix.POLLRDHUP) {
 		return nil
 	}
-	err := c.server.holdNBDConnection(descriptor, state)
+	err := c.server.holdNBDConnection(descriptor, heldNBDState{state, c.getGuardProgress()})
 	c.opened.logFailure("cannot pass an NBD connection to the next agent, so its client must reconnect", err)
 	return err
 }
 
-func (s *server) holdNBDConnection(descriptor int, state nbd.State) error {
+func (s *server) holdNBDConnection(descriptor int, state heldNBDState) error {
 	stateDescriptor, err := unix.MemfdCreate("nbd-state", unix.MFD_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
@@ -93,7 +98,7 @@ func (s *server) resumeNBDConnection(conn *net.UnixConn, stateFile *os.File, soc
 	if !s.waitUntilReady() {
 		return context.Cause(s.ctx)
 	}
-	var state nbd.State
+	var state heldNBDState
 	if err := json.NewDecoder(io.NewSectionReader(stateFile, 0, math.MaxInt64)).Decode(&state); err != nil {
 		return fmt.Errorf("read its state: %w", err)
 	}
@@ -106,7 +111,7 @@ func (s *server) resumeNBDConnection(conn *net.UnixConn, stateFile *os.File, soc
 	if err != nil {
 		return err
 	}
-	c.isAdopted = true
+	c.isAdopted, c.heldGuard = true, state.Guard
 	commit := func() error {
 		// A client that has closed the connection may have overwritten the ranges of state.Input through another one.
 		if !c.isOpen() {
@@ -115,6 +120,6 @@ func (s *server) resumeNBDConnection(conn *net.UnixConn, stateFile *os.File, soc
 		defer releaseHold()
 		return stateFile.Truncate(0) // A keeper that misses the release then has no requests to repeat.
 	}
-	c.serveNBD(func() error { return nbd.Resume(s.ctx, c.conn, c, s.memory, state, commit) })
+	c.serveNBD(func() error { return nbd.Resume(s.ctx, c.conn, c, s.memory, state.State, commit) })
 	return nil
 }

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
 )
 
@@ -31,6 +33,9 @@ func (c *connection) identifyNode() (err error) {
 
 // recordNodeLocked records whether the node of c exists.
 func (a *attachment) recordNodeLocked(c *connection, exists bool) {
+	if c.peer.isSystemQEMU && (!exists || a.hasOtherNode(c)) {
+		a.recordHotPlug()
+	}
 	if c.nodeSocket == (unixSocketID{}) {
 		return
 	}
@@ -44,4 +49,25 @@ func (a *attachment) recordNodeLocked(c *connection, exists bool) {
 // hasOtherNode reports whether the client has a node other than that of c, connected or not.
 func (a *attachment) hasOtherNode(c *connection) bool {
 	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket != c.nodeSocket })
+}
+
+// hotPlugRecord marks a running QEMU that has deleted a node of an export, or has had two.
+// Its command line then no longer describes that export's connections. It outlasts the attachment.
+type hotPlugRecord struct{ attachmentKey }
+
+// recordHotPlug also removes the records of processes that have exited.
+func (a *attachment) recordHotPlug() {
+	hotPlugs := a.table.records.hotPlugs
+	records, _, _ := hotPlugs.list() // A record that stays only occupies space.
+	for _, record := range records {
+		if record.Peer.hasExited() {
+			_ = hotPlugs.remove(record.getStoreKey())
+		}
+	}
+	a.logFailure("cannot record that a QEMU has changed its NBD nodes", hotPlugs.save(hotPlugRecord{a.key}))
+}
+
+func (a *attachment) mayHaveHotPluggedNode() bool {
+	_, err := a.table.records.hotPlugs.load(a.key.getStoreKey())
+	return !errors.Is(err, fs.ErrNotExist)
 }

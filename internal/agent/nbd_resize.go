@@ -34,7 +34,7 @@ func (a *attachment) followSize(ctx context.Context) {
 		case <-a.sizeRequests:
 		case <-time.After(sizePollInterval):
 		}
-		a.disconnectOutdatedClients(ctx, func(c *connection) bool { return c.hasReconnectDelay(a.key.Image) })
+		a.disconnectOutdatedClients(ctx, func(c *connection) bool { return c.hasReconnectDelay(a.key.Image) && !a.mayHaveHotPluggedNode() })
 	}
 }
 

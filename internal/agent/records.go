@@ -97,6 +97,7 @@ type attachmentRecords struct {
 	staleClients     store[staleClientRecord]
 	watches          store[watchRecord] // In memory, since a migration's downtime includes it.
 	nodes            store[nodeRecord]
+	hotPlugs         store[hotPlugRecord]
 	runtimeDirectory string
 }
 
@@ -106,6 +107,7 @@ func newAttachmentRecords(dataDirectory, runtimeDirectory string) attachmentReco
 		staleClients:     store[staleClientRecord]{filepath.Join(dataDirectory, "stale-clients")},
 		watches:          store[watchRecord]{filepath.Join(runtimeDirectory, "sources")},
 		nodes:            store[nodeRecord]{filepath.Join(runtimeDirectory, "nodes")},
+		hotPlugs:         store[hotPlugRecord]{filepath.Join(runtimeDirectory, "hot-plugs")},
 		runtimeDirectory: runtimeDirectory,
 	}
 }

@@ -37,7 +37,10 @@ func (c *connection) ListBitmaps(ctx context.Context, export string) ([]string, 
 		return nil, nil //nolint:nilerr // Selecting the export reports an invalid name.
 	}
 	names, isSnapshot, err := c.server.attachments.cluster.ListSnapshots(ctx, key.Image)
-	if !isSnapshot {
+	if err == nil {
+		err = c.checkSocketImage(ctx) // It follows the listing, which could be of a later image.
+	}
+	if !isSnapshot || err != nil {
 		names = nil
 	}
 	return names, explainMissingImage(key.Image, err)
@@ -60,7 +63,10 @@ func (c *connection) OpenBitmap(ctx context.Context, export, name string) (nbd.B
 	if bitmap.newer, err = cluster.Open(ctx, key.Image, client.OpenOptions{ReadOnly: true}); err != nil {
 		return nil, err
 	}
-	if bitmap.older, err = cluster.Open(ctx, admin.JoinSnapshotName(image, name), client.OpenOptions{ReadOnly: true}); err != nil {
+	if err = c.checkSocketImage(ctx); err == nil {
+		bitmap.older, err = cluster.Open(ctx, admin.JoinSnapshotName(image, name), client.OpenOptions{ReadOnly: true})
+	}
+	if err != nil {
 		return nil, errors.Join(err, bitmap.newer.Close(ctx))
 	}
 	return bitmap, nil

@@ -204,13 +204,17 @@ func (d diffImport) createImage(ctx context.Context) error {
 	if d.stream.Size == 0 {
 		return errors.New("the stream describes an image of 0 bytes")
 	}
-	err := d.importImage(ctx, d.name, d.stream.Size, importOptions{sectorSize: d.stream.SectorSize}, func(image *client.File, reportProgress transfer.ProgressFunc) error {
+	var writer base.AttachmentID
+	err := d.importImage(ctx, d.name, d.stream.Size, importOptions{sectorSize: d.stream.SectorSize}, func(image *client.File, reportProgress transfer.ProgressFunc) (err error) {
+		if writer, err = d.takeImage(ctx, image, image.Size()); err != nil {
+			return err
+		}
 		return transfer.ImportDiff(ctx, image, d.stream, reportProgress)
 	})
 	if err != nil {
 		return err
 	}
-	return d.createSnapshot(ctx, 0)
+	return d.createSnapshot(ctx, writer)
 }
 
 // updateImage holds the image from the comparison to the snapshot, so that nobody else writes it in between.
@@ -243,19 +247,24 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 	case err != nil:
 		return err
 	}
-	writer, err := d.writeImage(ctx, image, size)
+	writer, err := d.takeImage(ctx, image, size)
+	if err == nil {
+		progress := newProgressBar(d.stderr, "importing "+d.name)
+		err = transfer.ImportDiff(ctx, image, d.stream, progress.update)
+		progress.finish()
+	}
 	if err != nil {
 		return fmt.Errorf("%w; image %q may have a part of the stream, so %s", err, d.name, d.describeUndo())
 	}
 	return d.createSnapshot(ctx, writer)
 }
 
-// writeImage returns the attachment of image. If it finds another one, the writes and the sync that follow fail.
-func (d diffImport) writeImage(ctx context.Context, image *client.File, size int64) (writer base.AttachmentID, err error) {
+// takeImage gives image the size, and returns its attachment. If it finds another one, the writes and the sync that follow fail.
+func (d diffImport) takeImage(ctx context.Context, image *client.File, size int64) (writer base.AttachmentID, err error) {
 	if err := image.Truncate(ctx, size); err != nil { // It also takes the image, unless another attachment has since the Open.
 		return 0, err
 	}
-	details, err := admin.GetImage.Call(ctx, d.client, admin.NameRequest{Name: d.name})
+	details, err := admin.GetImage.Call(ctx, d.client, admin.NameRequest{Name: image.Name()})
 	if err != nil {
 		return 0, err
 	}
@@ -263,9 +272,7 @@ func (d diffImport) writeImage(ctx context.Context, image *client.File, size int
 	if index < 0 {
 		return 0, client.ErrOwnershipLost
 	}
-	progress := newProgressBar(d.stderr, "importing "+d.name)
-	defer progress.finish()
-	return details.Attachments[index].ID, transfer.ImportDiff(ctx, image, d.stream, progress.update)
+	return details.Attachments[index].ID, nil
 }
 
 func (d diffImport) describeUndo() string {

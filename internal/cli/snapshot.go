@@ -87,8 +87,7 @@ func (s *session) createAllSnapshots(ctx context.Context, name string) error {
 			break
 		}
 		workers.Go(func() error {
-			err := s.createSnapshots(ctx, group)
-			if isDeleted := isNotFound(err) && len(group.Names) == 1; err != nil && !isDeleted && ctx.Err() == nil {
+			if err := s.createSnapshots(ctx, group); err != nil && ctx.Err() == nil {
 				failureCount.Add(1)
 				fmt.Fprintf(s.stderr, "cannot create %q: %v\n", group.Names, err)
 			}

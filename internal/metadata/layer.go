@@ -44,6 +44,8 @@ type Layering struct {
 	SnapshotName string
 	// ContentID is set for a snapshot, unless that is from before cluster version 8.
 	ContentID base.ContentID `since:"8"`
+	// ImageChange is, for a snapshot, the File.Change that its image keeps until it changes. It is 0 if that is unknown.
+	ImageChange uint64 `since:"8"`
 }
 
 // IsLayered reports whether f is read through a layer.

@@ -2,8 +2,6 @@ package metadata
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,8 +99,10 @@ type SnapshotSpec struct {
 	Name  string
 	// ContentID is that of the snapshot which a new one equals, or 0.
 	ContentID base.ContentID `since:"8"`
-	// Writer, unless 0, must still be the writer of the image. Otherwise a rollback or a guest may have changed what it wrote.
+	// Writer, unless 0, must be the last writer of the image. Otherwise a rollback or a guest may have changed what it wrote.
 	Writer base.AttachmentID `since:"8"`
+	// IncludesGuest requires that each other disk of the image's guest is in the group, or equals its snapshot of that name.
+	IncludesGuest bool `since:"8"`
 }
 
 // HasSnapshots reports whether the command with verifier has created all of specs.
@@ -121,7 +121,7 @@ func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, err error) {
 	if !image.IsImage {
 		return image, fmt.Errorf("%w: file %d is shared, and only an image with a single writer can have them", ErrLayered, image.ID)
 	}
-	if spec.Writer != 0 && spec.Writer != image.Image.Writer {
+	if spec.Writer != 0 && spec.Writer != image.Content.Generation.Writer {
 		return image, fmt.Errorf("%w: attachment %d is no longer the writer of image %q, which may have changed since", ErrInvalid, spec.Writer, image.Image.Name)
 	}
 	if len(s.snapshotsByName.Keys(image.ID)) >= MaxSnapshotsPerImage {
@@ -159,6 +159,9 @@ type PreparedSnapshot struct {
 func (c PrepareSnapshots) apply(s *State) (prepared []PreparedSnapshot, err error) {
 	if len(c.Specs) == 0 || len(c.Specs) > MaxImagesPerGroup {
 		return nil, fmt.Errorf("%w: a group has 1 to %d images, not %d", ErrInvalid, MaxImagesPerGroup, len(c.Specs))
+	}
+	if err := s.checkGuestGroup(c.Specs); err != nil {
+		return nil, err
 	}
 	for index, spec := range c.Specs {
 		image, err := s.checkNewSnapshot(spec)
@@ -200,12 +203,14 @@ type CommitSnapshots struct {
 }
 
 func (c CommitSnapshots) apply(s *State) (None, error) {
+	var specs []SnapshotSpec
 	for _, prepared := range c.Snapshots {
 		if err := s.commitSnapshot(prepared, c.Verifier); err != nil {
 			return None{}, err
 		}
+		specs = append(specs, prepared.SnapshotSpec)
 	}
-	return None{}, nil
+	return None{}, s.checkGuestGroup(specs)
 }
 
 func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) error {
@@ -216,7 +221,12 @@ func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) er
 	if err = cmp.Or(err, s.checkTail(image, MaxFileSize), s.checkPreparedHead(image, prepared)); err != nil {
 		return err
 	}
-	s.recordCopySnapshot(image, s.addSnapshot(image, prepared.SnapshotSpec, prepared.Frozen, verifier).ID)
+	snapshot := s.addSnapshot(image, prepared.SnapshotSpec, prepared.Frozen, verifier)
+	s.recordCopySnapshot(image, snapshot.ID)
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
+		image.IsWatched, snapshot.Layering.ImageChange = true, image.Change
+		s.files.Set(snapshot.ID, snapshot)
+	}
 	s.setLayerStatus(prepared.Head, LayerLive, 0)
 	image.Layering.Layer, image.Layering.PlainFrom = prepared.Head, prepared.Head
 	s.files.Set(image.ID, image)
@@ -237,15 +247,6 @@ func (s *State) addSnapshot(image File, spec SnapshotSpec, frozen LayerID, verif
 	s.setLayerStatus(frozen, LayerLive, snapshot.ID)
 	s.recordSnapshotNameChange()
 	return snapshot
-}
-
-// computeContentID is unique, since every cluster and every restore has its own history, in which no file id is reused.
-func (s *State) computeContentID(snapshot base.FileID) base.ContentID {
-	if s.GetClusterVersion() < base.ClusterVersion8 {
-		return 0
-	}
-	digest := sha256.Sum256(fmt.Append(nil, s.last.History.ID, "/", snapshot))
-	return base.ContentID(binary.BigEndian.Uint64(digest[:]) | 1)
 }
 
 // checkPreparedHead fails with ErrLayersChanged if image has another head, or storage on a further unit, since PrepareSnapshots.

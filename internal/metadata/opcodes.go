@@ -125,6 +125,7 @@ var commandTypes = [...]commandType{
 	122: describe[AcknowledgeDisk]().since(base.ClusterVersion2),
 
 	123: describe[ForgetLostOpen]().since(base.ClusterVersion8).with(TraitWakesNobody),
+	124: describe[RenewContentIDs]().since(base.ClusterVersion8).with(TraitWakesNobody),
 
 	130: describe[SetMarkWindow]().since(base.ClusterVersion2),
 

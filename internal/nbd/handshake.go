@@ -152,6 +152,7 @@ func (h *handshake) openDevice(ctx context.Context, name string) (Properties, er
 	}
 	device, err := h.exports.OpenDevice(ctx, name)
 	if err != nil {
+		h.closeBitmaps()
 		return Properties{}, err
 	}
 	h.exportName, h.device, h.export = name, device, device.GetProperties()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -125,7 +126,13 @@ func TestSnapshotOfAllImagesGroupsAGuestsDisks(t *testing.T) {
 	}
 	cli.RunCLI("snapshot", "create", "done@night")
 	groups := testcluster.CallAdmin(cluster, admin.PlanSnapshots, admin.NameRequest{Name: "night"})
-	require.Equal(t, groups, []admin.CreateSnapshotsRequest{{Names: []string{"root@night", "data@night"}}, {Names: []string{"idle@night"}}})
+	getID := func(name string) base.FileID {
+		return testcluster.CallAdmin(cluster, admin.GetImage, admin.NameRequest{Name: name}).ID
+	}
+	require.Equal(t, groups, []admin.CreateSnapshotsRequest{
+		{Names: []string{"root@night", "data@night"}, ImageIDs: []base.FileID{getID("root"), getID("data")}},
+		{Names: []string{"idle@night"}, ImageIDs: []base.FileID{getID("idle")}},
+	})
 	for range 2 {
 		cli.RunCLI("snapshot", "create", "--all", "night")
 	}
@@ -133,4 +140,26 @@ func TestSnapshotOfAllImagesGroupsAGuestsDisks(t *testing.T) {
 		require.Equal(t, listSnapshotNames(t, cli, name), "night")
 	}
 	requireFailure(t, cli, "is shared", "snapshot", "create", "shared@night")
+}
+
+func TestPlannedSnapshotFollowsItsImageAndGuest(t *testing.T) {
+	t.Parallel()
+	cluster := startWithSnapshots(t, testcluster.Options{})
+	cli := cluster.CLI
+	for _, name := range []string{"deleted", "original", "root", "data"} {
+		cluster.CreateImage(name, mebibyte)
+	}
+	groups := testcluster.CallAdmin(cluster, admin.PlanSnapshots, admin.NameRequest{Name: "night"})
+	cli.RunCLI("image", "delete", "deleted")
+	cli.RunCLI("image", "rename", "original", "renamed")
+	for _, name := range []string{"root", "data"} {
+		attachWithOptions(t, cluster, "host-"+name, name, client.OpenOptions{Guest: true, GuestID: "guest"})
+	}
+	for _, group := range groups[:len(groups)-1] {
+		testcluster.CallAdmin(cluster, admin.CreateSnapshots, group)
+	}
+	for _, name := range []string{"renamed", "root", "data"} {
+		require.Equal(t, listSnapshotNames(t, cli, name), "night")
+	}
+	testcluster.CallAdmin(cluster, admin.CreateSnapshots, groups[len(groups)-1])
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/nbd"
 	"github.com/fencefs/fencefs/internal/require"
@@ -92,4 +94,25 @@ func TestUnitWithAnotherWitnessDoesNotWaitForASilentWriter(t *testing.T) {
 		o.importImage("vm2", "unit0", generateData(1, mebibyte))
 		require.NoError(t, o.Agents[0].Resume())
 	})
+}
+
+func TestTrustingADiskRenewsTheContentIDsOfItsSnapshots(t *testing.T) {
+	o := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 1, AgentCount: 1})
+	o.importImage("vm", "unit0", generateData(1, mebibyte))
+	o.RunCLI("snapshot", "create", "vm@base")
+	getContentID := func() base.ContentID {
+		return testcluster.CallAdmin(o.Cluster, admin.ListSnapshots, admin.ListSnapshotsRequest{Name: "vm"})[0].ContentID
+	}
+	previousID := getContentID()
+	export := saveThroughOpenExport(t, o.Agents[0].NBDSocket, "vm", generateData(2, mebibyte))
+	o.Units[0].Kill()
+	o.Agents[0].Kill()
+	require.NoError(t, errors.Join(o.Agents[0].ClearRuntimeDirectory(), o.Agents[0].Start()))
+	o.rebootNodes(o.Units[0])
+	_ = export.Close(newTimeoutContext(t))
+	o.waitForStatusText(`hosts ["host0"]`)
+	o.continueFromDisks()
+	if getContentID() == previousID {
+		t.Errorf("the snapshot has kept its content id %s", previousID)
+	}
 }

@@ -107,40 +107,10 @@ func (l leader) measureImage(_ context.Context, request admin.NameRequest) ([]ad
 	}), err
 }
 
-// planSnapshots puts the images of a guest in one group. It omits a group whose images all have the snapshot.
-func (l leader) planSnapshots(_ context.Context, request admin.NameRequest) ([]admin.CreateSnapshotsRequest, error) {
-	if err := admin.CheckSnapshotName("IMAGE", request.Name); err != nil {
-		return nil, newError(http.StatusBadRequest, "%v", err)
-	}
-	groups, indexesByGuest := []admin.CreateSnapshotsRequest{}, map[string]int{}
-	for name, file := range l.scanImages {
-		if !file.IsImage || strings.HasPrefix(name, admin.ImportPrefix) {
-			continue
-		}
-		guestID := findGuestID(l.state.ListAttachments(file.ID))
-		if _, hasGroup := indexesByGuest[guestID]; !hasGroup || guestID == "" {
-			indexesByGuest[guestID], groups = len(groups), append(groups, admin.CreateSnapshotsRequest{})
-		}
-		group := &groups[indexesByGuest[guestID]]
-		group.Names = append(group.Names, admin.JoinSnapshotName(name, request.Name))
-	}
-	isMissing := func(name string) bool {
-		_, err := l.lookupSnapshot(name)
-		return err != nil
-	}
-	return slices.DeleteFunc(groups, func(group admin.CreateSnapshotsRequest) bool { return !slices.ContainsFunc(group.Names, isMissing) }), nil
-}
-
-func findGuestID(attachments []metadata.Attachment) (guestID string) {
-	for _, attachment := range attachments {
-		if attachment.IsInUse() {
-			guestID = cmp.Or(guestID, attachment.GuestID)
-		}
-	}
-	return guestID
-}
-
 func (l leader) createSnapshots(ctx context.Context, request admin.CreateSnapshotsRequest) error {
+	if len(request.ImageIDs) > 0 {
+		return l.createPlannedSnapshots(ctx, request)
+	}
 	var specs []metadata.SnapshotSpec
 	for _, name := range request.Names {
 		imageName, snapshotName := admin.SplitSnapshotName(name)

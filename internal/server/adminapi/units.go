@@ -182,7 +182,10 @@ func (l leader) removeUnitReplica(ctx context.Context, request admin.RemoveRepli
 		switch isUnproven := errors.Is(err, units.ErrUnprovenCopy); {
 		case isUnproven && !request.Force:
 			return fmt.Errorf("%w; start both replicas, or pass --force to risk the writes of images %q", err, l.state.ListUnitPaths(unit.ID))
-		case err != nil && !isUnproven:
+		case isUnproven:
+			err = l.Units.RenewContentIDs(unit.ID)
+		}
+		if err != nil {
 			return err
 		}
 		return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name})

@@ -1,11 +1,13 @@
 package companiond
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/mutation"
@@ -210,7 +212,7 @@ func (c caller) appendLogin(ctx context.Context, logins *[]companion.UnitLogin, 
 func (s *service) CompanionV1CreateImage(_ context.Context, arguments *companion.CreateArguments) (*companion.StatusResult, error) {
 	return s.serveStatus(arguments.Client, func(c caller) error {
 		name := string(arguments.Name)
-		err := base.CheckImageName(name)
+		err := cmp.Or(base.CheckImageName(name), admin.CheckNewImageName(name))
 		if err != nil {
 			return err
 		}

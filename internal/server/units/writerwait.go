@@ -158,8 +158,18 @@ func (m *Manager) endWriterWait(ctx context.Context, unit metadata.Unit) (wasWai
 	if status == nil || len(r.listAwaitedHosts(unit)) == 0 {
 		return status != nil && status.ProcessID == unit.TrustedProcessID, nil
 	}
-	_, err = metastore.Propose(m.leader, metadata.TrustReplica{Unit: unit.ID, ProcessID: status.ProcessID})
+	if err = m.RenewContentIDs(unit.ID); err == nil {
+		_, err = metastore.Propose(m.leader, metadata.TrustReplica{Unit: unit.ID, ProcessID: status.ProcessID})
+	}
 	return true, err
+}
+
+// RenewContentIDs replicates metadata.RenewContentIDs. Snapshots have no such id before cluster version 8.
+func (m *Manager) RenewContentIDs(unit base.UnitID) (err error) {
+	if m.leader.GetClusterVersion() >= base.ClusterVersion8 {
+		_, err = metastore.Propose(m.leader, metadata.RenewContentIDs{Unit: unit})
+	}
+	return err
 }
 
 func (m *Manager) findPrimary(unit metadata.Unit) (*replica, bool) {

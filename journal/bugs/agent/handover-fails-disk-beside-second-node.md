@@ -1,9 +1,13 @@
-# A handover fails a disk beside a second node (open)
+# A disk beside a second node failed after an orderly agent restart
 
 A model tester found it.
 
-**Symptom.** A QEMU has a read-only second node on the socket of a disk when the agent restarts in order. A large write at the start of the disk is refused as a block job, and so is every later write.
+**Symptom.** The guest's next large write was refused as a block job's, and so were all later ones.
 
-**Cause.** A handover omits the state of `mirrorGuard`. Both connections resume together, so `newMirrorGuard` gives each a guard.
+**Cause.** If the disk resumed after the second node, the next agent took it for the second.
 
-**Test.** `test/reproductions/testdata/handover_fails_disk_beside_second_node.py`
+**Fix.** The guard's state is passed to the next agent with the connection.
+
+**Cost.** None.
+
+**Test.** The script `handover_fails_disk_beside_second_node`.

@@ -1,9 +1,13 @@
-# After a handover, a block copy erases its source (open)
+# A block copy erased its own image after an orderly agent restart
 
 A model tester found it.
 
-**Symptom.** A QEMU has a shared image open on two sockets when the agent restarts in order. A block copy from one node onto the other is then not refused, and erases the image.
+**Symptom.** The target's connection was handed over, and its job was no longer refused.
 
-**Cause.** A handover omits the state of `mirrorGuard`. `newMirrorGuard` gives no guard to the connection that resumes first.
+**Cause.** The next agent decided again which connection needs a guard, from those that happened to have resumed.
 
-**Test.** `test/reproductions/testdata/handover_lets_block_copy_erase_its_source.py`
+**Fix.** The guard's state is passed to the next agent with the connection.
+
+**Cost.** None.
+
+**Test.** The script `handover_lets_block_copy_erase_its_source`.

@@ -1,9 +1,13 @@
-# A resize fails a disk that was plugged in again (open)
+# A resize failed a disk that was plugged in again without reconnect-delay
 
 A model tester found it.
 
-**Symptom.** An NBD disk with `reconnect-delay` on the command line is plugged in again without it. After `image resize` its requests fail permanently.
+**Symptom.** The agent ended its connection, and the guest's requests failed permanently.
 
-**Cause.** `hasReconnectDelay` takes the command line for the options of every later connection to that socket.
+**Cause.** QEMU's command line was taken for the options of every later node on that socket.
 
-**Test.** `test/reproductions/testdata/resize_fails_replugged_disk.py`
+**Fix.** The agent records when a QEMU deletes a node of an export or has two, and then leaves the reconnection to `agent reconnect`.
+
+**Cost.** Such a disk needs that command to see a resize.
+
+**Test.** The script `resize_fails_replugged_disk`.
