@@ -1,0 +1,9 @@
+# An unplugged reader keeps a resized image in use (open)
+
+A model tester found it.
+
+**Symptom.** An idle read-only NBD disk that is unplugged after a resize keeps its image in use until its QEMU exits.
+
+**Cause.** The resize ends the connection. QEMU does not reconnect a read-only node to close it, so no `NBD_CMD_DISC` arrives.
+
+**Test.** `test/reproductions/testdata/unplugged_reader_keeps_resized_image_in_use.py`
