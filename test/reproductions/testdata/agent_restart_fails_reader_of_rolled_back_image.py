@@ -9,7 +9,7 @@ import signal
 import sys
 
 import nbd
-from cluster import MIB, read_with_timeout
+from cluster import read_with_timeout
 from load import run_main
 from snapshot_cluster import SnapshotCluster
 
