@@ -116,7 +116,7 @@ func TestPairsFailOverWhenAServerAndHalfOfTheReplicasFail(t *testing.T) {
 				primary, _ := c.findRoles(pair)
 				failed = append(failed, primary)
 			}
-			restore := c.Partition(failed, slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return slices.Contains(failed, node) }))
+			restore := c.isolateNodes(failed)
 			if index >= 2 {
 				for _, node := range failed {
 					node.Kill()
@@ -155,5 +155,43 @@ func TestFailoverAfterAServersRestartNeedsMostReplicas(t *testing.T) {
 		if primary.Start(); !silent.IsRunning() {
 			silent.Start()
 		}
+	})
+}
+
+// The lagging server keeps running, so only its new connection to the reverted one shows that their log may be outdated.
+func TestRevertBesideAPartitionPromotesNoStaleReplica(t *testing.T) {
+	runOnOneAndTwoPairs(t, func(c *Cluster) {
+		guest := c.startMediatedGuest()
+		other, reverted, lagging := c.findServerRoles()
+		isolated, stopped := []*Node{lagging}, []*Node{other}
+		for _, pair := range c.Units {
+			primary, secondary := c.findRoles(pair)
+			isolated, stopped = append(isolated, primary), append(stopped, secondary)
+		}
+		restore := c.isolateNodes(isolated)
+		snapshot := reverted.SnapshotMachine()
+		guest.requireSaveWithin(4 * time.Second)
+		for _, node := range append([]*Node{reverted}, stopped...) {
+			node.Kill()
+		}
+		reverted.RevertMachine(snapshot)
+		restore()
+		reverted.Start()
+		c.requireNoStaleRead(guest, stopped...)
+	})
+}
+
+func (c *Cluster) isolateNodes(nodes []*Node) (restore func()) {
+	return c.Partition(nodes, slices.DeleteFunc(c.ListNodes(), func(node *Node) bool { return slices.Contains(nodes, node) }))
+}
+
+func TestPairFailsOverWithTwoOfFiveServers(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 5, ReplicaCounts: []int{2}}, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		primary, _ := c.findRoles(c.Units[0])
+		leader, follower, _ := c.findServerRoles()
+		defer c.isolateNodes([]*Node{leader, follower, primary})()
+		guest.requireSaveWithin(4 * time.Second)
 	})
 }

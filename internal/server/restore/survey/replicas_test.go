@@ -49,3 +49,24 @@ func TestTwoPrimariesOfOneEpochAreARisk(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterRetiredCopyIsARiskOfAnOldOne(t *testing.T) {
+	newSlot := func(name string, epoch control.Epoch) surveyedSlot {
+		record := metadata.ReplicaSlot{State: metadata.SlotRetired, Unit: 1, RetirementEpoch: epoch + 1}
+		return surveyedSlot{Replica: metadata.Replica{Name: name}, record: record, status: &control.Status{Mirror: control.MirrorStatus{Epoch: epoch}}}
+	}
+	for _, isSilent := range []bool{false, true} {
+		for epoch, expectedCount := range map[control.Epoch]int{2: 0, 6: 1} {
+			chosen, other := newSlot("chosen", 4), newSlot("other", epoch)
+			newest := &surveyedReplica{Replica: chosen.Replica, status: chosen.status, IsOld: true}
+			replicas := []*surveyedReplica{newest, {Replica: other.Replica, status: other.status, hasUnitData: true, Failure: errSuperseded}}
+			if isSilent {
+				other.status, replicas = nil, replicas[:1]
+			}
+			device := replicatedDevice{slots: []surveyedSlot{chosen, other}, replicas: replicas, newest: newest}
+			if risks := device.listLaterCopies(); len(risks) != expectedCount {
+				t.Errorf("with epoch %d and isSilent = %t the risks are %v, expected %d", epoch, isSilent, risks, expectedCount)
+			}
+		}
+	}
+}
