@@ -86,7 +86,7 @@ have been freed since read as zeros, and the command names the images affected.`
 	command.Flags().StringSliceVar(&options.LostReplicas, "lost-replica", nil, "use the mirror of the replica `NAME`, although NAME may be newer; repeatable")
 	command.Flags().StringSliceVar(&options.OldReplicas, "old-replica", nil, "if its unit has no current copy, use the replica `NAME`, although it lacks saved writes; repeatable")
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "accept the other losses that the command has named")
-	command.Flags().BoolVar(&options.DiscardsLaterChanges, "discard-later-changes", false, "restore BACKUP although the archive is newer; blocks reused since read as zeros")
+	command.Flags().BoolVar(&options.DiscardsLaterChanges, "discard-later-changes", false, "restore BACKUP although the archive is newer, or a unit has later data; blocks reused since read as zeros")
 	unitURLs := command.Flags().StringArray("unit-url", nil, "`NAME=URL` of a third-party unit that no readable metadata has, or has with another secret; repeatable")
 	restoreBackup := func(ctx context.Context, settings config.Server, node *daemon.Node) error {
 		var backup io.Reader

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/localcluster"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
 )
@@ -68,7 +70,21 @@ func (o operator) diagnose() string   { return o.runBlock("Recovery", 0, o.Serve
 func (o operator) continueFromDisks() { o.runBlock("Continuing from an intact disk", 0, o.Servers[0]) }
 
 // restoreBackup returns the output of the restore.
-func (o operator) restoreBackup() (output string) { return o.runRestore("Restoring a backup", 0) }
+func (o operator) restoreBackup() (output string) {
+	if o.isBackupBeforeArchive() {
+		return o.runRestore("Restoring a backup", 1)
+	}
+	return o.runRestore("Restoring a backup", 0)
+}
+
+// isBackupBeforeArchive reports whether a restore needs --discard-later-changes for later extents. That accepts no other risk.
+func (o operator) isBackupBeforeArchive() bool {
+	content, err := os.ReadFile(o.getBackupPath())
+	require.NoError(o.t, err)
+	state, err := metadata.ReadSnapshot(bytes.NewReader(content))
+	require.NoError(o.t, err)
+	return !state.IsArchiveActive()
+}
 
 // runRestore follows the manual, with the given block as its second step.
 func (o operator) runRestore(commandHeading string, commandIndex int) (output string) {

@@ -42,7 +42,7 @@ func TestRestoreNeverExposesReusedBlocks(t *testing.T) {
 		require.NoError(t, node.Wipe())
 	}
 	requireFailure(t, cluster.CLI, `"unit9" is not a unit in the backup`, "server", "restore", backupPath, "--config", first.ConfigPath, "--lost-unit", "unit9")
-	requireText(t, cluster.RunCLI("server", "restore", backupPath, "--config", first.ConfigPath), `deleted" has blocks that now read as zeros`)
+	requireText(t, cluster.RunCLI("server", "restore", backupPath, "--discard-later-changes", "--config", first.ConfigPath), `deleted" has blocks that now read as zeros`)
 	for _, node := range cluster.Servers[1:] {
 		require.NoError(t, os.CopyFS(node.DataDirectory, os.DirFS(first.DataDirectory)))
 	}

@@ -19,12 +19,23 @@ func TestRestoreNamesTheUnitsWithLaterData(t *testing.T) {
 	o.importImage("later", "unit0", generateData(3, mebibyte))
 	o.RunCLI("unit", "drain", "unit1", "--cancel")
 	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
+	_, configPath := o.writeUnreachableServerConfig()
+	requireFailure(t, o.CLI, "--discard-later-changes to accept this: Unit unit0 has data", "server", "restore", o.getBackupPath(), "--config", configPath)
+	requireImageContents(t, o.CLI, "later", generateData(3, mebibyte))
 
 	output := o.restoreBackup()
 	requireText(t, output, "Unit unit0 has data in images or extents from after the backup", `first ["kept"]`)
 	if strings.Contains(output, "Unit unit1 has data") {
 		t.Errorf("the restore took a relocated extent for a lost one:\n%s", output)
 	}
+}
+
+func TestRestoreWithoutLaterDataNeedsNoFlag(t *testing.T) {
+	o, data := newOperator(t, testcluster.Options{Environment: withoutArchive, ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
+	o.importImage("kept", "unit0", data)
+	o.takeBackup()
+	o.runRestore("Restoring a backup", 0)
+	requireImageContents(t, o.CLI, "kept", data)
 }
 
 func TestRestoreKeepsTheLastDiscard(t *testing.T) {

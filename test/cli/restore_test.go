@@ -46,6 +46,9 @@ func (o operator) copyDisk(node *localcluster.Node) (revert func()) {
 }
 
 func (o operator) newRestoreCommand(flags ...string) []string {
+	if o.isBackupBeforeArchive() {
+		flags = append(flags, "--discard-later-changes")
+	}
 	return append([]string{"server", "restore", o.getBackupPath(), "--config", o.Servers[0].ConfigPath}, flags...)
 }
 

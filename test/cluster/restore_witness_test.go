@@ -149,7 +149,7 @@ func TestRestoreWaitsForAKeyThatItsBackupLacks(t *testing.T) {
 		c.EraseServers()
 		replica.CutPower()
 		replica.Start()
-		c.RequireSuccess(c.Servers[0].RunRestoreOf(strings.NewReader(backup.String()), restore.Options{}))
+		c.RequireSuccess(c.Servers[0].RunRestoreOf(strings.NewReader(backup.String()), restore.Options{DiscardsLaterChanges: true}))
 		c.restoreCount++
 		for _, server := range c.Servers {
 			server.Start()

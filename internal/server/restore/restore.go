@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -21,7 +22,7 @@ import (
 type Options struct {
 	LostUnits, LostReplicas, OldReplicas []string
 	AcceptsDataLoss                      bool
-	// DiscardsLaterChanges restores the backup although an archive is newer.
+	// DiscardsLaterChanges restores the backup although an archive is newer, or a unit has later extents.
 	DiscardsLaterChanges bool
 	// UnitURLs has, by name, the URL of each third-party unit that no readable metadata has, or has with another secret.
 	UnitURLs map[string]string
@@ -173,6 +174,9 @@ func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (su
 	}
 	planner := inference.NewPlanner(s)
 	plan, err := r.checkRisks(planner.MakePlan(ctx))
+	if err == nil {
+		err = r.checkNoLaterData(ctx, planner, plan)
+	}
 	if err != nil {
 		return plan, err
 	}
@@ -185,6 +189,17 @@ func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (su
 		plan.Notes = append(plan.Notes, planner.DescribeLaterData(ctx, plan)...)
 	}
 	return plan, err
+}
+
+// checkNoLaterData refuses to lose the extents that a backup from before the archive lacks, unless o accepts that.
+func (o Options) checkNoLaterData(ctx context.Context, planner *inference.Planner, plan survey.Plan) error {
+	if o.DiscardsLaterChanges || o.AcceptsDataLoss {
+		return nil
+	}
+	if notes := planner.DescribeLaterData(ctx, plan); len(notes) > 0 {
+		return fmt.Errorf("the backup may lack saved writes; give a later one, or pass --discard-later-changes to accept this: %s", strings.Join(notes, " "))
+	}
+	return nil
 }
 
 // checkNoLayers refuses a backup from before the archive if a unit has layers, although no label has shown the archive.

@@ -21,7 +21,7 @@ import (
 const laterDataTimeout = 3 * time.Second
 
 // DescribeLaterData returns notes for each unit of plan that has data in extents that the backup lacks or has not committed,
-// or cannot be searched. Only the lost metadata named the files of the former. It is the last use of s before Close.
+// or cannot be searched. Only the lost metadata named the files of the former. Only TakeOver or Close may follow, since its timeout ends a session.
 func (s *Planner) DescribeLaterData(ctx context.Context, plan survey.Plan) []string {
 	boundedContext, cancel := context.WithTimeout(ctx, laterDataTimeout)
 	defer cancel()
