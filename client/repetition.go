@@ -46,7 +46,8 @@ type Progress struct {
 }
 
 // Mutation identifies the data of a write by its Checksum: the low 32 bits of its XXH3-64 with the seed ChecksumKey, or 1 if those are 0.
-// ChecksumKey is random, and unknown to the author of the data. A write without one identifies nothing. A discard or a zeroing needs neither.
+// ChecksumKey is random, and unknown to the author of the data. If it is 0, Checksum is a CRC-32C,
+// which cannot tell versions of data with an embedded CRC apart. A discard or a zeroing needs neither.
 type Mutation struct {
 	Offset, Length int64
 	Checksum       uint32
@@ -220,13 +221,10 @@ func (n *inode) compareRange(request *Request, fileRange base.FileRange) error {
 }
 
 func (n *inode) compareChecksum(file *File, fileRange base.FileRange, key datahash.Key, expected uint32) error {
-	if key == datahash.NoKey {
-		return errUnsafeRepetition
-	}
 	digest := key.NewDigest()
 	return n.scanRange(file, fileRange, func(part base.FileRange, actual []byte) bool {
-		digest.AddData(actual)
-		return part.End < fileRange.End || digest.GetHash() == expected
+		_, _ = digest.Write(actual)
+		return part.End < fileRange.End || digest.Sum32() == expected
 	})
 }
 

@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"slices"
 	"syscall"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/agent/resend"
 	"github.com/fencefs/fencefs/internal/block"
 )
@@ -33,6 +35,10 @@ func (g resendGuard) Submit(requests []*block.Request) {
 		if err != nil {
 			source.Completer.Complete(g.convertError(err))
 			continue
+		}
+		// Release 0.4.0 identified overwrites by a CRC. Only after its orderly stop, which answers every request, may that let a write through.
+		if !g.attachment.table.wasSynced {
+			overwrites = slices.DeleteFunc(overwrites, func(m client.Mutation) bool { return !m.IsZeroing && m.ChecksumKey == 0 })
 		}
 		m := &recordedModification{Request: *source, source: source, table: table, entry: entry}
 		m.Completer, m.DeviceState = m, nil

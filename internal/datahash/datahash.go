@@ -7,6 +7,8 @@ package datahash
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"hash/crc32"
+	"io"
 
 	"github.com/zeebo/xxh3"
 )
@@ -29,14 +31,20 @@ func (k Key) ComputeHash(data []byte) uint32 { return truncateHash(xxh3.HashSeed
 
 func truncateHash(hash uint64) uint32 { return max(1, uint32(hash)) }
 
-// Digest is Key.ComputeHash for data in several parts.
-type Digest struct{ state *xxh3.Hasher }
+// Digest hashes data in several parts. Its Write never fails.
+type Digest interface {
+	io.Writer
+	Sum32() uint32
+}
 
-// NewDigest returns the Digest of no data.
-func (k Key) NewDigest() Digest { return Digest{xxh3.NewSeed(uint64(k))} }
+type keyedDigest struct{ *xxh3.Hasher }
 
-// AddData appends data.
-func (d Digest) AddData(data []byte) { _, _ = d.state.Write(data) } // It never fails.
+func (d keyedDigest) Sum32() uint32 { return truncateHash(d.Sum64()) }
 
-// GetHash returns the hash of the data so far.
-func (d Digest) GetHash() uint32 { return truncateHash(d.state.Sum64()) }
+// NewDigest returns a Digest that computes ComputeHash, or the CRC-32C for NoKey.
+func (k Key) NewDigest() Digest {
+	if k == NoKey {
+		return crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	}
+	return keyedDigest{xxh3.NewSeed(uint64(k))}
+}

@@ -26,9 +26,9 @@ func TestDigestEqualsTheHashOfItsParts(t *testing.T) {
 	block, key := newBlock(1), NewKey()
 	for length := range len(block) {
 		digest := key.NewDigest()
-		digest.AddData(block[:length/3])
-		digest.AddData(block[length/3 : length])
-		require.Equal(t, digest.GetHash(), key.ComputeHash(block[:length]))
+		_, _ = digest.Write(block[:length/3])
+		_, _ = digest.Write(block[length/3 : length])
+		require.Equal(t, digest.Sum32(), key.ComputeHash(block[:length]))
 	}
 }
 

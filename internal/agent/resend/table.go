@@ -125,9 +125,11 @@ func Open(path string) (*Table, error) {
 	}
 	slices.SortFunc(t.entries, func(a, b *Entry) int { return cmp.Compare(a.sequence.Load(), b.sequence.Load()) })
 	for index, e := range t.entries {
-		if !e.hasCRC || e.operation != block.Write { // A CRC cannot show that the range has the guest's own data.
-			t.recordOverwrite(t.entries[:index], e.key)
+		hashKey := t.hashKey
+		if e.hasCRC {
+			hashKey = datahash.NoKey
 		}
+		recordOverwrite(t.entries[:index], e.key, hashKey)
 		t.lastSequence = max(t.lastSequence, e.sequence.Load())
 	}
 	return t, nil
@@ -181,8 +183,8 @@ func (k key) isOverwriteOf(e *Entry) bool {
 }
 
 // recordOverwrite adds k to the overwrites of each of entries that it overlaps.
-func (t *Table) recordOverwrite(entries []*Entry, k key) {
-	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, ChecksumKey: uint64(t.hashKey), IsZeroing: k.operation != block.Write}
+func recordOverwrite(entries []*Entry, k key, hashKey datahash.Key) {
+	overwrite := client.Mutation{Offset: k.offset, Length: k.length, Checksum: k.checksum, ChecksumKey: uint64(hashKey), IsZeroing: k.operation != block.Write}
 	for _, e := range entries {
 		if k.isOverwriteOf(e) {
 			e.overwrites = append(e.overwrites[max(0, len(e.overwrites)+1-maxOverwriteCount):], overwrite)
@@ -233,7 +235,7 @@ func (t *Table) Add(connection *Connection, request *block.Request) (_ *Entry, o
 	}
 	t.entries = append(t.entries, entry)
 	overwrites = slices.Clone(entry.overwrites)
-	t.recordOverwrite(t.entries, k)
+	recordOverwrite(t.entries, k, t.hashKey)
 	t.lastSequence++
 	entry.checksum, entry.hasCRC = k.checksum, false
 	entry.sequence.Store(t.lastSequence)

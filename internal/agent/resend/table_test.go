@@ -4,9 +4,11 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"unsafe"
 
+	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/crctrailer"
 	"github.com/fencefs/fencefs/internal/require"
@@ -107,7 +109,7 @@ func TestOverwriteWhoseReplyWasReadSurvivesARestart(t *testing.T) {
 	}
 }
 
-func TestTableOfAnEarlierReleaseMatchesButProvesNoOverwrite(t *testing.T) {
+func TestTableOfAnEarlierReleaseMatchesAndMarksItsCRCs(t *testing.T) {
 	path, connection := filepath.Join(t.TempDir(), "table"), &Connection{}
 	table, err := Open(path)
 	require.NoError(t, err)
@@ -124,7 +126,7 @@ func TestTableOfAnEarlierReleaseMatchesButProvesNoOverwrite(t *testing.T) {
 		entry, overwrites, err := table.Add(connection, request)
 		require.NoError(t, err)
 		require.Equal(t, *(*uint64)(unsafe.Pointer(entry.GetProgress())), 1)
-		require.Equal(t, len(overwrites) > 0, request == requests[1]) // This release has hashed the repetition of the first.
+		require.Equal(t, slices.ContainsFunc(overwrites, func(m client.Mutation) bool { return m.ChecksumKey != 0 }), request == requests[1]) // This release has hashed the repetition of the first.
 		table.Complete(entry)
 		table.Close()
 	}

@@ -100,9 +100,7 @@ func (a *applier) applyMessage(message *stream.Message) error {
 	case stream.TypeCompare:
 		a.startComparison(message.ID, message.GetRange(), bytes.Clone(message.Payload))
 	case stream.TypeFetch:
-		buffer := chunkBuffers.Get().(*[chunkSize]byte)
-		defer chunkBuffers.Put(buffer)
-		a.sendReply(stream.Message{ID: message.ID, Value: unverifiedCopy, Payload: a.readRange(message.GetRange(), buffer, a.volume.store.Read)})
+		a.answerFetch(message)
 	default:
 		if a.receiver != nil {
 			return a.applyRecordMessage(message)
@@ -205,7 +203,8 @@ func (a *applier) startComparison(id uint64, extent base.DeviceRange, expected [
 		buffer := chunkBuffers.Get().(*[chunkSize]byte)
 		defer chunkBuffers.Put(buffer)
 		reply := stream.Message{ID: id}
-		if digest := sha256.Sum256(a.readRange(extent, buffer, a.volume.store.ReadUncached)); bytes.Equal(digest[:], expected) {
+		data, _ := a.readRange(extent, buffer, a.volume.store.ReadUncached) // No data has another digest.
+		if digest := sha256.Sum256(data); bytes.Equal(digest[:], expected) {
 			reply.Value = 1
 		}
 		a.sendReply(reply)
@@ -232,17 +231,31 @@ func (a *applier) startFlush(id uint64, minimumCounter base.FlushCounter) {
 	}
 }
 
-// readRange returns at most one chunk, or nil if extent is unreadable.
-func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte, read func([]byte, base.DeviceOffset) error) []byte {
+func (a *applier) answerFetch(request *stream.Message) {
+	buffer := chunkBuffers.Get().(*[chunkSize]byte)
+	defer chunkBuffers.Put(buffer)
+	data, err := a.readRange(request.GetRange(), buffer, a.volume.store.Read)
+	reply := stream.Message{ID: request.ID, Value: unverifiedCopy, Payload: data}
+	if corruption, isCorrupt := errors.AsType[*store.ChecksumError](err); isCorrupt && corruption.ReadError != nil {
+		reply.Offset = stream.ReadFailed
+	} else if err == nil {
+		checksum, _ := a.volume.store.GetChecksum(request.Offset) // It is only a hint.
+		reply.Offset = base.DeviceOffset(checksum)
+	}
+	a.sendReply(reply)
+}
+
+// readRange returns at most one chunk.
+func (a *applier) readRange(extent base.DeviceRange, buffer *[chunkSize]byte, read func([]byte, base.DeviceOffset) error) ([]byte, error) {
 	data := buffer[:min(extent.Length(), chunkSize)]
 	if err := read(data, extent.Start); err != nil {
 		if _, isCorrupt := errors.AsType[*store.ChecksumError](err); isCorrupt {
 			a.volume.Statistics.CorruptBlockCount.Add(1)
 		}
 		a.volume.options.Logger.Warn("cannot read a range for the primary", "offset", extent.Start, "error", err)
-		return nil
+		return nil, err
 	}
-	return data
+	return data, nil
 }
 
 func (a *applier) sendReply(reply stream.Message) {

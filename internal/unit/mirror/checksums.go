@@ -21,9 +21,9 @@ func (v *Volume) initializeKey(proposed datahash.Key) datahash.Key {
 }
 
 // recordCommonCounter is called while the peer has all of this replica's data.
-// With a key, the store adds no version with a CRC, so the first such time covers them all.
+// With a key, the store adds no version with a CRC, so the first such time covers them all. A new store can have one too: that of a block which its primary could not read.
 func (v *Volume) recordCommonCounter() error {
-	if hasher := v.store.GetHasher(); !hasher.HasCRCBlocks() || hasher.GetKey() == datahash.NoKey || v.options.Owner.GetCommonCounter() != 0 {
+	if v.store.GetHasher().GetKey() == datahash.NoKey || v.options.Owner.GetCommonCounter() != 0 {
 		return nil
 	}
 	return v.options.Owner.SetCommonCounter(v.store.FlushCounter())
@@ -48,14 +48,10 @@ func (v *Volume) getPeerHistory(link *link, offset base.DeviceOffset) store.Peer
 // Invariant: a repair never changes what a block holds. A secondary that is not in sync may lack a saved write or have
 // an unflushed one of a fenced host, so the history of the pair never suffices: the store must also recognize the content.
 func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffset) error {
-	peer := v.getPeerHistory(link, offset)
 	if len(content) != base.BlockSize {
-		if v.store.GetHasher().HasCRCBlocks() && !peer.HasCRCVersions {
-			return errAmbiguousChecksum
-		}
 		return errUnprovenCopy
 	}
-	if isMatch, err := v.store.MatchesChecksum(content, offset, peer); isMatch || err != nil {
+	if isMatch, err := v.store.MatchesChecksum(content, offset, v.getPeerHistory(link, offset)); isMatch || err != nil {
 		return err
 	}
 	switch checksum, err := v.store.GetChecksum(offset); {

@@ -3,6 +3,7 @@ package mirror
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -126,7 +127,11 @@ func (v *Volume) repairBlock(offset base.DeviceOffset) error {
 func (v *Volume) fetchLastVersion(link *link, offset base.DeviceOffset) ([]byte, error) {
 	isInSync := link == v.requiredLink.Load()
 	reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, base.NewRange(offset, base.BlockSize)))
-	if err == nil && !isInSync {
+	switch {
+	case err != nil || isInSync:
+	case reply.Offset == stream.ReadFailed && v.store.GetHasher().HasCRCBlocks() && !v.getPeerHistory(link, offset).HasCRCVersions:
+		err = errAmbiguousChecksum // An equal checksum would make the secondary keep a copy that may be outdated, and readable later.
+	default:
 		err = v.checkVersion(link, reply.Payload, offset)
 	}
 	if err == nil && len(reply.Payload) != base.BlockSize {
@@ -174,7 +179,7 @@ func (v *Volume) recoverChecksums(link *link, offset base.DeviceOffset) error {
 	region := base.NewRange(offset-offset%regionSize, regionSize).Intersect(v.getBounds())
 	recovery, _ := link.checksumRecoveries.LoadOrStore(region.Start, sync.OnceValue(func() error {
 		keys := v.store.GetHasher().ListKeys()
-		checksums := make([][ring.BlocksPerRegion]ring.Checksum, len(keys))
+		checksums := make([][ring.BlocksPerRegion]ring.Checksum, len(keys)+1) // The last are the stored ones.
 		var group errgroup.Group
 		group.SetLimit(concurrentFetchCount)
 		for index := range region.Length() / base.BlockSize { // A longer fetch would fail at one corrupt copy.
@@ -183,13 +188,17 @@ func (v *Volume) recoverChecksums(link *link, offset base.DeviceOffset) error {
 				for keyIndex, key := range keys {
 					checksums[keyIndex][index] = ring.ComputeBlockChecksum(key, reply.Payload)
 				}
+				checksums[len(keys)][index] = ring.Checksum(reply.Offset)
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		for keyIndex := range keys {
+		if len(keys) == 1 { // They would only tell which function each block has.
+			checksums = checksums[:1]
+		}
+		for keyIndex := range slices.Backward(checksums) {
 			_ = v.store.GetRecordLog().RecoverChecksums(ring.BlockAt(offset), &checksums[keyIndex]) // The next read of the block reports a failure.
 		}
 		return nil

@@ -37,10 +37,15 @@ func (f file) wrapError(operation string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, unix.EDQUOT) { // An exhausted quota is a full file system.
-		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+	return &os.PathError{Op: operation, Path: f.path, Err: convertQuotaError(err)}
+}
+
+// convertQuotaError makes an exhausted quota a full file system.
+func convertQuotaError(err error) error {
+	if errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
-	return &os.PathError{Op: operation, Path: f.path, Err: err}
+	return err
 }
 
 func (f file) readAt(buffer []byte, offset int64) error {

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
@@ -25,6 +27,9 @@ type checksumFormat struct {
 // restoreChecksumFormat returns the content of a key file if format, which is that of a corrupt or outdated manifest, has no key.
 func restoreChecksumFormat(directory string, format checksumFormat) (checksumFormat, error) {
 	var damage error
+	if text, _ := os.ReadFile(filepath.Join(directory, manifestFileName)); format.Key == datahash.NoKey && bytes.Contains(text, []byte("checksum_key")) {
+		damage = fmt.Errorf("%s has the only copy of the checksum key: %w", manifestFileName, atomicfile.ErrCorrupt)
+	}
 	for index := 0; index < len(keyFileNames) && format.Key == datahash.NoKey; index++ {
 		if stored, err := readKeyFile(directory, keyFileNames[index]); err == nil {
 			return stored, nil

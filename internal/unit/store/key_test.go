@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/crctrailer"
 	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/require"
@@ -36,14 +37,19 @@ func matchesChecksum(t *testing.T, store Store, number blockNumber, content []by
 	return isMatch
 }
 
-// createCRCStore leaves a store of an earlier release, whose block 0 has content. It writes as a full one does, without a key.
+// createCRCStore leaves a store of an earlier release, whose block 0 has content.
 func createCRCStore(t *testing.T, options Options, content []byte) {
 	withStore(t, options, func(Store) {})
+	writeWithoutKey(t, options, func(store Store) { require.NoError(t, store.Write(content, 0)) })
+}
+
+// writeWithoutKey calls write with the store as a full one of an earlier release, and leaves that release's manifest.
+func writeWithoutKey(t *testing.T, options Options, write func(Store)) {
 	options.Logger = slog.New(slog.DiscardHandler)
 	options.hasher = ring.NewHasher(datahash.NoKey, true, func(datahash.Key) error { return ErrNoSpace })
 	store, err := openEngine(options, options.Size)
 	require.NoError(t, err)
-	require.NoError(t, store.Write(content, 0))
+	write(store)
 	require.NoError(t, store.Close())
 	require.NoError(t, atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), previousManifestVersion, manifest{Engine: options.Engine, Size: options.Size}, 0o600))
 }
@@ -75,6 +81,24 @@ func TestCRCOfAnEarlierReleaseIsReadableButProvesNoVersion(t *testing.T) {
 	})
 }
 
+func TestLogProvesACRCOnlyIfItsBlockIsUnchangedSinceThePeersFlush(t *testing.T) {
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	createCRCStore(t, options, nil)
+	writeWithoutKey(t, options, func(store Store) {
+		for index, number := range []blockNumber{0, 1, 2, 1} {
+			require.NoError(t, store.Write(newTrailedBlock(byte(index)), number.offset()))
+			store.RaiseFlushCounter(base.FlushCounter(10 + index))
+			syncStore(t, store)
+		}
+	})
+	withStore(t, options, func(store Store) {
+		for _, peerCounter := range []base.FlushCounter{12, 9} { // The store has never had the second.
+			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(0), PeerHistory{FlushCounter: peerCounter}), peerCounter == 12)
+			require.Equal(t, matchesChecksum(t, store, 1, newTrailedBlock(1), PeerHistory{FlushCounter: peerCounter}), false)
+		}
+	})
+}
+
 func TestOpenedStoreIsRefusedByEarlierReleases(t *testing.T) {
 	runOnEachEngine(t, regionSize, func(t *testing.T, options Options) {
 		createCRCStore(t, options, newTrailedBlock(1))
@@ -99,8 +123,17 @@ func TestKeySurvivesTheCorruptionOfAllButOneCopy(t *testing.T) {
 			corruptFiles(intactName)
 			withStore(t, options, func(store Store) { requireBlock(t, store, 0, newTrailedBlock(1)) })
 		}
+		intact, err := os.ReadFile(filepath.Join(options.Directory, manifestFileName))
+		require.NoError(t, err)
 		corruptFiles("")
-		_, err := Open(options)
+		_, err = Open(options)
+		require.ErrorIs(t, err, atomicfile.ErrCorrupt)
+
+		for _, name := range keyFileNames {
+			require.NoError(t, os.Remove(filepath.Join(options.Directory, name)))
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, manifestFileName), intact[1:], 0o600))
+		_, err = Open(options)
 		require.ErrorIs(t, err, atomicfile.ErrCorrupt)
 	})
 }

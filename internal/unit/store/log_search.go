@@ -33,7 +33,7 @@ func (h *headerSearch) forgetBlock(number blockNumber) {
 	h.unresolvedAtOpen.Remove(uint64(number))
 }
 
-// searchResult is what the log says about a block with an unresolved entry.
+// searchResult is what the log says about a block with an unresolved entry, or a CRC.
 type searchResult struct {
 	entry       indexEntry
 	peerCounter base.FlushCounter
@@ -46,6 +46,9 @@ type searchResult struct {
 	isNewestCurrent bool
 	// peerHasMissingRecords says that every record which the log has lost precedes the flush with peerCounter.
 	peerHasMissingRecords bool
+	// lastChangeSequence is that of the newest write or deallocation in the log. With isUnchangedSincePeerFlush, none follows that flush.
+	lastChangeSequence        sequenceNumber
+	isUnchangedSincePeerFlush bool
 }
 
 func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error) {
@@ -73,7 +76,11 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 		return stored != invalidLocation && peer.isVersion(s.options.hasher, content, ring.Checksum(stored.getBlockChecksum(number)))
 	}
 	if stored, isResolved := entry.resolveLocation(); isResolved {
-		return hasContent(stored), nil
+		if isMatch := hasContent(stored); isMatch || !ring.HasCRC(content, ring.Checksum(stored.getBlockChecksum(number))) || peer.FlushCounter == 0 {
+			return isMatch, nil
+		}
+		result, err := s.searchHeaders(number, entry, peer.FlushCounter) // A CRC counts if the peer has had that version.
+		return err == nil && result.isUnchangedSincePeerFlush, err
 	}
 	isMatch := func(stored location) bool {
 		return hasContent(stored) && (isPeerCurrent && stored != holeLocation || entry.admitsOnly(stored, flipCount, segmentCount))
@@ -107,7 +114,7 @@ func (x *logIndex) listUnresolvedBlocks(region uint32) (numbers []blockNumber) {
 	return numbers
 }
 
-// searchHeaders reads the whole log once for all unresolved entries of a region.
+// searchHeaders reads the whole log once for all entries of a region.
 func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCounter base.FlushCounter) (*searchResult, error) {
 	if result := s.findSearchResult(number, entry, peerCounter); result != nil {
 		return result, nil
@@ -119,7 +126,7 @@ func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCount
 	}
 	scan, segmentCount := headerScan{region: number.region(), peerCounter: peerCounter, results: map[blockNumber]*searchResult{}}, 0
 	err := s.accessIndex(func() error {
-		for _, neighbor := range s.index.listUnresolvedBlocks(scan.region) {
+		for neighbor := blockNumber(scan.region) * blocksPerRegion; neighbor.region() == scan.region; neighbor++ {
 			scan.results[neighbor] = &searchResult{entry: s.index.loadEntry(neighbor)}
 		}
 		scan.results[number], scan.lastSequence, segmentCount = &searchResult{entry: entry}, s.durable.sequence, len(s.segments.states)
@@ -137,6 +144,7 @@ func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCount
 	for _, result := range scan.results {
 		result.isNewestCurrent = result.newestSequence > lastGap || lastGap == 0
 		result.peerCounter, result.peerHasMissingRecords = peerCounter, scan.hasPeerCounter && scan.lastBeforePeerFlush > lastGap
+		result.isUnchangedSincePeerFlush = result.peerHasMissingRecords && result.lastChangeSequence <= scan.lastBeforePeerFlush
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -185,6 +193,9 @@ func (h *headerScan) addHeader(header recordHeader) {
 			}
 			if c.kind == changeWrite && result.entry.hasAnyValueOf(c.location) {
 				result.writes = append(result.writes, c.location)
+			}
+			if c.kind != changeRelocate {
+				result.lastChangeSequence = max(result.lastChangeSequence, header.sequence)
 			}
 			if header.sequence >= max(1, result.newestSequence) { // The cleaner's own records have 0.
 				result.newest, result.newestSequence = c.location, header.sequence

@@ -117,5 +117,6 @@ func writeManifest(options Options, format checksumFormat) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, manifest{options.Engine, options.Size, options.ExtraSize, format}, 0o600)
+	content := manifest{options.Engine, options.Size, options.ExtraSize, format}
+	return convertQuotaError(atomicfile.WriteJSON(filepath.Join(options.Directory, manifestFileName), manifestVersion, content, 0o600))
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It uses a [keyed hash](../../decisions/checksums.md), whose key follows the slots in its file. An entry from 0.4.0 still matches by its CRC, since it may be the original, so the restart of the upgrade itself can still give that error.
 
-**Test.** `TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition`, `TestTableOfAnEarlierReleaseMatchesButProvesNoOverwrite`, and `agent_restart_fails_new_write_with_equal_crc.py`.
+**Test.** `TestOnlyARequestWhoseReplyMayBeUnreadIsARepetition`, `TestTableOfAnEarlierReleaseMatchesAndMarksItsCRCs`, and `agent_restart_fails_new_write_with_equal_crc.py`.
 
 **Cost.** None: the hash is faster.

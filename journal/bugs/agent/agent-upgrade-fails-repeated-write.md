@@ -1,10 +1,13 @@
-# An agent's upgrade fails a new write that equals an earlier one (open)
+# An agent's upgrade failed a repeated write
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** The only guest of a shared image wrote A and then B to a block under an agent of 0.4.0. After the agent's orderly upgrade, a new write of A got `EIO`.
-So did a write of different data with the same CRC, as in an update of ext4's superblock.
+**Symptom.** A guest of a shared image wrote A and B under 0.4.0, and got `EIO` for A again after an orderly upgrade.
 
-**Cause.** `resend.Open` drops the overwrites of entries with a CRC, but those entries still match a request. It then counts as a repetition that would replace another host's data.
+**Cause.** The first version of [keyed checksums](../../decisions/checksums.md) ignored every overwrite that only a CRC identified, so nothing explained B.
 
-**Test.** The script `agent_upgrade_fails_repeated_write`, as an expected failure.
+**Fix.** They count after an orderly stop, which leaves no request to resend, and not after a crash.
+
+**Test.** `agent_upgrade_fails_repeated_write.py`. With `--trailer` it still reproduces, as in 0.4.0: nothing tells that write from a resent one.
+
+**Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** `hasOnlyOwnData` took an equal CRC-32C as proof that the range held the guest's own later write. The table also matched each resent write to the other's entry.
 
-**Fix.** `Mutation.Checksum` is a [keyed hash](../../decisions/checksums.md), and a mutation without a key proves nothing.
+**Fix.** `Mutation.Checksum` is a [keyed hash](../../decisions/checksums.md). After a crash of 0.4.0, its CRCs prove nothing.
 
 **Test.** `resent_write_replaces_later_write_with_equal_crc.py`.
 
-**Cost.** `Mutation` has a new field. Across the upgrade from 0.4.0, a guest that repeats a write which it has itself overwritten gets `EIO`.
+**Cost.** `Mutation` has a new field. If an agent of 0.4.0 crashes and restarts upgraded, a guest that repeats a write which it has itself overwritten gets `EIO`.

@@ -1,11 +1,13 @@
-# A rebuilt replica erases the only intact copy of a block of an upgraded store (open)
+# A rebuilt replica erased a block of an earlier release
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** One sector of an upgraded `log` primary was unreadable during the rebuild of an empty replica. After a promotion the sector was readable again,
-but the new primary invalidated that copy as unproven. Release 0.4.0 fetches it. A block that was written after the upgrade was lost too.
+**Symptom.** A sector of an upgraded primary was unreadable during a rebuild. After a promotion, the former primary's intact copy was invalidated as unproven.
 
-**Cause.** Each retry of the copy fetches the block that the first attempt has invalidated. `checkVersion` calls an unreadable copy ambiguous in any store with CRCs,
-so the retry replaces the checksum on the secondary with an unknown one.
+**Cause.** The first version of [keyed checksums](../../decisions/checksums.md) sent no checksum for a block that the secondary could not read either, which replaced the one that it had just stored. And a new store recorded no synchronization, although it can hold such a CRC.
 
-**Test.** The script `rebuilt_replica_erases_block_of_earlier_release`, as an expected failure.
+**Fix.** The checksum is withheld only from a readable copy that has the same CRC, and every store records its first synchronization.
+
+**Test.** `rebuilt_replica_erases_block_of_earlier_release.py`, also with `--overwrite`.
+
+**Cost.** One more write of the unit's state in a replica's life.

@@ -1,9 +1,13 @@
-# A store without a readable key starts, and replaces it (open)
+# A store without its key started
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** Both key files were missing, and one bit of the size in `store.json` was flipped. The unit started, gave `EIO` for all data, and replaced that file, which had the last copy of the key.
+**Symptom.** With both key files deleted and `store.json` corrupt, a unit started, failed every read, and replaced the last copy of its key.
 
-**Cause.** `restoreChecksumFormat` takes a corrupt manifest without key files for a store of an earlier release.
+**Cause.** It took the store for one of an earlier release.
 
-**Test.** The script `store_without_key_starts`, as an expected failure.
+**Fix.** A corrupt manifest that names a key is never rebuilt without it.
+
+**Test.** `TestKeySurvivesTheCorruptionOfAllButOneCopy`, and `store_without_key_starts.py`.
+
+**Cost.** None.

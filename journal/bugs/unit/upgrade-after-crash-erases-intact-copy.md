@@ -1,10 +1,13 @@
-# An upgrade after a crash erases the secondary's intact copy (open)
+# An upgrade after a crash erased an intact copy
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** An in-sync `log` pair of 0.4.0 crashed during a flush and started with this release. A block was corrupt on the primary, and the comparison invalidated the secondary's current copy.
-The same happened when the secondary of an upgraded pair returned with an old disk. Release 0.4.0 repairs the block in both cases.
+**Symptom.** A `log` pair crashed in a flush and started with the new release. The secondary's copy of a block that was corrupt on the primary was invalidated as unproven. So was that on an old disk.
 
-**Cause.** A CRC is proof only for a peer that has the primary's flush counter, so one unanswered flush removes the proof for every block of the unit.
+**Cause.** The first version of [keyed checksums](../../decisions/checksums.md) accepted a CRC only from a peer with the primary's whole history, so one unanswered flush removed the proof for every block.
 
-**Test.** The script `upgrade_after_crash_erases_intact_copy`, as an expected failure.
+**Fix.** The log engine also accepts it if its record headers show that the block has not changed since the peer's last flush.
+
+**Test.** `TestLogProvesACRCOnlyIfItsBlockIsUnchangedSinceThePeersFlush`, and `upgrade_after_crash_erases_intact_copy.py`, also with `--old-disk`.
+
+**Cost.** A read of the whole log for each 2 MiB region with such a block.

@@ -1,10 +1,13 @@
-# An upgraded ring cannot rebuild a table page with both kinds of checksum (open)
+# An upgraded ring could not rebuild a page of its table
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** A region of release 0.4.0 got 8 new blocks while the secondary was stopped. After the primary lost both copies of its table page, all 256 blocks
-gave `EIO` on both replicas, although no data was damaged. Release 0.4.0 rebuilds the page.
+**Symptom.** Both copies of a page with CRCs and keyed checksums were lost, and the region's intact data was given up on both replicas.
 
-**Cause.** The rebuild has to guess which entries are CRCs, and can do so for 44. Every block of such a store counts as recent, so the catch-up invalidates the secondary's copies.
+**Cause.** With [keyed checksums](../../decisions/checksums.md), the rebuild must find each block's function, and its search covers only 44 blocks.
 
-**Test.** The script `upgraded_ring_cannot_rebuild_table_page`, as an expected failure.
+**Fix.** The secondary sends its stored checksums, and a block gets a CRC where the secondary has that CRC. Without such a mirror, the limit remains.
+
+**Test.** `TestMirrorTellsWhichLostEntriesAreCRCs`, and `upgraded_ring_cannot_rebuild_table_page.py`.
+
+**Cost.** A table lookup for each fetch.

@@ -1,9 +1,13 @@
-# An upgraded unit at its quota refuses to start (open)
+# An upgraded unit at its quota refused to start
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** With `EDQUOT` injected into the replacement of `store.json`, the first start of this release on a store of 0.4.0 failed. With `ENOSPC` it succeeded.
+**Symptom.** A unit exited at each start with `disk quota exceeded`.
 
-**Cause.** `writeManifest` does not map `EDQUOT` to `ErrNoSpace`, as the engines do.
+**Cause.** The first start rewrites `store.json`, and tolerates a full file system, but `writeManifest` did not count `EDQUOT` as that.
 
-**Test.** The script `upgraded_unit_at_quota_refuses_to_start`, as an expected failure.
+**Fix.** It does.
+
+**Test.** `upgraded_unit_at_quota_refuses_to_start.py`.
+
+**Cost.** None.

@@ -37,7 +37,8 @@ const (
 	TypeConfirm
 	// TypeCompare has the SHA-256 digest of a range as payload. The reply's value is 1 if it matches.
 	TypeCompare
-	// TypeFetch asks for the data of a range. The reply is empty if that is unreadable. Its value is 1.
+	// TypeFetch asks for the data of a range. The reply is empty if that is unreadable. Its value is 1, and its offset
+	// ReadFailed, or else the stored checksum of the first block. Releases up to 0.4.0 send offset 0.
 	TypeFetch
 	// TypeBaseline has the id of a new lineage as offset, and its lowest possible sequence as value. The reply has the sequence.
 	// It is sent only to a secondary whose reply to the hello had the offset NeedsBaseline.
@@ -70,6 +71,9 @@ const (
 
 // keepsConnection is the value of a typeBatch if the next one follows on the same connection.
 const keepsConnection = 1
+
+// ReadFailed is the offset of the reply to a TypeFetch if the disk gave an error, which may be transient.
+const ReadFailed = 1 << 32
 
 // NeedsBaseline is the offset of the reply to a hello if the secondary would accept records, but the stream carries none.
 const NeedsBaseline = 1

@@ -62,6 +62,19 @@ func TestLostTableIsRebuiltWithEitherFunction(t *testing.T) {
 	}
 }
 
+func TestMirrorTellsWhichLostEntriesAreCRCs(t *testing.T) {
+	t.Parallel()
+	s, keys := newSimulatedStore(t), slices.Repeat([]datahash.Key{datahash.NoKey, testKey}, BlocksPerRegion/2)
+	s.saveTrailedBlocks(keys)
+	s.damagePages(tableFileNames[:], zeroBytes)
+	var mirror [BlocksPerRegion]Checksum
+	for index := 0; index < len(keys); index += 2 { // It lacks every later write.
+		mirror[index] = ComputeChecksum(newTrailedBlock(byte(index)))
+	}
+	require.NoError(t, s.RecoverChecksums(0, &mirror))
+	require.Equal(t, len(s.listCorruptBlocks()), 0)
+}
+
 func TestRebuiltTableRejectsAnOutdatedBlockWithTheSameCRC(t *testing.T) {
 	t.Parallel()
 	s := newSimulatedStore(t)

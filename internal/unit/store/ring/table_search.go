@@ -26,6 +26,16 @@ func (c *candidateChecksums) mixFunctions(record *regionRecord, suspects *blockS
 	})
 }
 
+// mixLikeMirror returns keyed with those checksums of crcs that mirror has too. A block that has not changed since the upgrade has a CRC on both replicas.
+func mixLikeMirror(keyed candidateChecksums, crcs *candidateChecksums, mirror *regionChecksums) *candidateChecksums {
+	for index, crc := range crcs.regionChecksums {
+		if crc == mirror[index] {
+			keyed.regionChecksums[index] = crc
+		}
+	}
+	return &keyed
+}
+
 // substitution is a set of blocks that take a mirror's checksums.
 type substitution struct {
 	blocks blockSet
