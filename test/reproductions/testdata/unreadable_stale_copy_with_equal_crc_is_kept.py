@@ -4,6 +4,7 @@
 Steps: under 0.4.0, a guest saves version 1 of a block that ends with its own CRC-32C. The secondary stops, and the guest saves version 2.
 Every node is upgraded. One bit of the block is flipped on the primary. Its sector is unreadable on the secondary until the pair is in sync.
 Expected: version 2 or EIO, never version 1. --control writes blocks without the trailer. --release=PATH names a binary of 0.4.0.
+--old-secondary does not upgrade the secondary.
 """
 import os
 import signal
@@ -33,7 +34,9 @@ def run_scenario(cluster: Cluster, disks: dict[str, FaultyDisk]) -> bool:
     synchronization_count = cluster.read_log("unit0a", 0).count("mirror synchronized")
     cluster_module.BINARY, secondary = BINARY, cluster.nodes.pop("unit0b")
     restart_with_binary(cluster, BINARY)
-    cluster.nodes["unit0b"], secondary["argv"][0] = secondary, BINARY
+    cluster.nodes["unit0b"] = secondary
+    if "--old-secondary" not in sys.argv:
+        secondary["argv"][0] = BINARY
     cluster.signal_node("unit0a", signal.SIGSTOP)  # The secondary's start reads the end of its log.
     cluster.start_listening_unit("unit0b")
     disk, path = disks["unit0b"], get_store_path(secondary, "log")
