@@ -62,20 +62,17 @@ func (f *File) openAndAttach(ctx context.Context, size base.FileOffset, options 
 	}
 	return retry.Do(ctx, func() error {
 		err := f.waitFor(ctx, f.newInternalRequest(operationOpen, int64(size), 0))
-		if err == nil && f.isReadOnly {
-			err = newPathError("open", f.name, f.checkReaders(ctx))
-		}
-		if err == nil {
-			err = newPathError("open", f.name, f.checkGeneration(options.ExpectedGeneration))
-		}
 		if err == nil && options.ResumeWrites {
 			err = newPathError("open", f.name, f.checkRetainedWrites())
 		}
 		if err == nil {
 			err = newPathError("open", f.name, f.attachOnce(ctx, options))
 		}
-		if err == nil && f.HasAttachment() {
-			err = newPathError("open", f.name, f.checkReaders(ctx))
+		if err == nil && f.inode.hasReader() {
+			err = newPathError("open", f.name, f.inode.client.callServer(ctx, func(session *nfsclient.Session) error { return f.checkReaders(ctx, session) }))
+		}
+		if err == nil {
+			err = newPathError("open", f.name, f.checkGeneration(options.ExpectedGeneration))
 		}
 		return err
 	})

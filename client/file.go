@@ -16,9 +16,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
-// readerOwnerPrefix separates the open of an Owner with OpenOptions.ReadOnly from its attachment.
-const readerOwnerPrefix = "reader:"
-
 // File is an open file or image.
 //
 // Many hosts may write disjoint ranges of an ordinary file at once. An image
@@ -56,6 +53,8 @@ type File struct {
 	openCount       int   // 0 once the close request is queued.
 	hasGeneration   bool
 	generation      uint64 // That of its first OPEN: see generation.go.
+	// readerGeneration is that of the first Open of a File with writeRefusal, and otherwise nil.
+	readerGeneration *uint64
 }
 
 // Open opens an existing file or image. While an Owner has it open, opening it
@@ -115,7 +114,7 @@ func (c *Client) acquireFile(attributes nfsclient.Attributes, name string, optio
 // acquireFile returns the open File of the owner, or a new one. It consumes a reference to n.
 func (n *inode) acquireFile(name string, options OpenOptions) *File {
 	if options.ReadOnly && options.Owner != "" {
-		options.Owner = readerOwnerPrefix + options.Owner
+		options.Owner = base.ReaderOwnerPrefix + options.Owner
 	}
 	n.mutex.Lock()
 	for _, file := range n.files {
@@ -179,7 +178,7 @@ func (f *File) detectBarring(err error) error {
 // others uses a call, which does not stop their requests while no server answers. If that fails, openFile follows.
 func (n *inode) startOpen(request *Request) (prerequisite step, isStarted bool) {
 	file, session := request.file, n.epoch.Server
-	isNew := request.Operation == operationOpen && !file.isImage() && !file.hasGeneration && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
+	isNew := request.Operation == operationOpen && !file.isImage() && file.readerGeneration == nil && !slices.Contains(n.writers, file) && n.findDrainingFile(file.owner) == nil
 	if !isNew || len(n.files) == 1 || file.mayWriteOrdinaryFile() || request.hasOpenFailed {
 		return (*inode).openFile, false
 	}
@@ -222,12 +221,15 @@ func (f *File) open() error {
 	n := f.inode
 	session := n.epoch.Server
 	n.mutex.Lock()
-	needsGeneration := f.mayWriteOrdinaryFile() || f.isReadOnly && f.hasGeneration
+	needsGeneration := f.mayWriteOrdinaryFile()
+	isReopenedReader := f.isReadOnly && f.readerGeneration != nil
 	n.mutex.Unlock()
 	stateID, err := session.Open(n.client.lifetime, n.id, f.owner, f.isReadOnly)
 	var generation uint64
 	if err == nil && needsGeneration {
 		generation, err = f.fetchGeneration(session)
+	} else if err == nil && isReopenedReader {
+		err = f.checkReaders(n.client.lifetime, session)
 	}
 	if err != nil {
 		return err

@@ -16,25 +16,25 @@ import (
 // generation. The next OPEN for writing gives the whole client its access back. So the step that sends it also
 // fetches the generation, and ends the Files of earlier ones before any other request can start.
 //
-// A forced rollback or shrink does the same to the readers of an image. Their opens then get no layout,
+// A forced rollback or shrink does the same to the readers of any file, which have their own generation. Their opens then get no layout,
 // but they could use that of a later File. So its Open ends them, as does their own next OPEN.
 
 var errGenerationEnded = fmt.Errorf("%w: the operator has revoked this use of the file", ErrOwnershipLost)
 
-// Generation counts how often the operator had revoked the writers of an ordinary file, or with OpenOptions.ReadOnly
-// the readers of an image, when the File was opened. It is 0 for any other File.
+// Generation counts how often the operator had revoked the file's readers when a read-only File
+// was opened, or else the writers of an ordinary file. It is 0 for a writable image.
 func (f *File) Generation() uint64 {
 	f.inode.mutex.Lock()
 	defer f.inode.mutex.Unlock()
+	if f.readerGeneration != nil {
+		return *f.readerGeneration
+	}
 	return f.generation
 }
 
-// fetchGeneration follows an OPEN of f. After an error, that open permits no request.
+// fetchGeneration follows an OPEN of f for writing. After an error, that open permits no write.
 func (f *File) fetchGeneration(session *nfsclient.Session) (uint64, error) {
 	ctx := f.inode.client.lifetime
-	if f.isReadOnly {
-		return f.inode.fetchReaderGeneration(ctx, session)
-	}
 	for delay := retry.Backoff(0); ; delay.Wait(ctx) {
 		generation, err := session.Companion.GetGeneration(ctx, session.ClientID, f.inode.id, []byte(f.owner))
 		switch {
@@ -46,36 +46,30 @@ func (f *File) fetchGeneration(session *nfsclient.Session) (uint64, error) {
 	}
 }
 
-func (n *inode) fetchReaderGeneration(ctx context.Context, session *nfsclient.Session) (uint64, error) {
+// checkReaders follows an OPEN of f, and precedes its requests. It ends the readers that have been revoked, which may include f.
+func (f *File) checkReaders(ctx context.Context, session *nfsclient.Session) error {
+	n := f.inode
 	generation, err := session.Companion.GetGeneration(ctx, session.ClientID, n.id, nil)
-	if errors.Is(err, companion.ERR_NOT_FOUND) { // A server of release 0.4.0 revokes no reader.
-		return 0, nil
+	if err != nil && !errors.Is(err, companion.ERR_NOT_FOUND) { // A server of release 0.4.0 revokes no reader.
+		return err
 	}
-	return generation, err
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if f.writeRefusal != nil {
+		f.readerGeneration = cmp.Or(f.readerGeneration, &generation)
+	}
+	for _, file := range n.files {
+		if file.readerGeneration != nil && *file.readerGeneration < generation {
+			file.lossError = cmp.Or(file.lossError, errGenerationEnded)
+		}
+	}
+	return nil
 }
 
-// checkReaders ends an Open of f, which may be a reader itself.
-func (f *File) checkReaders(ctx context.Context) error {
-	n := f.inode
+func (n *inode) hasReader() bool {
 	n.mutex.Lock()
-	index := slices.IndexFunc(n.files, func(other *File) bool {
-		return other.isReadOnly && (other == f || !f.isReadOnly && other.hasGeneration)
-	})
-	if index < 0 {
-		n.mutex.Unlock()
-		return nil
-	}
-	reader := n.files[index]
-	n.mutex.Unlock()
-	return n.client.callServer(ctx, func(session *nfsclient.Session) error {
-		generation, err := n.fetchReaderGeneration(ctx, session)
-		if err == nil {
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			n.recordGeneration(reader, generation)
-		}
-		return err
-	})
+	defer n.mutex.Unlock()
+	return slices.ContainsFunc(n.files, func(file *File) bool { return file.writeRefusal != nil })
 }
 
 // recordGeneration stores the result of fetchGeneration for opened.
@@ -84,7 +78,7 @@ func (n *inode) recordGeneration(opened *File, generation uint64) {
 		opened.generation, opened.hasGeneration = generation, true
 	}
 	for _, file := range n.files {
-		if file.isReadOnly == opened.isReadOnly && file.hasGeneration && file.generation < generation {
+		if file.hasGeneration && file.generation < generation {
 			file.lossError = cmp.Or(file.lossError, errGenerationEnded)
 		}
 	}

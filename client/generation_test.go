@@ -31,10 +31,12 @@ func shrinkByForce(cluster *testcluster.Cluster, file testFile) {
 func testRevokedWriterCannotUseItsSuccessorsLayout(t *testing.T, cluster *testcluster.Cluster) {
 	host := startHost(t, cluster, client.Config{})
 	revoked := openSharedImage(host)
-	reader := host.openReadOnly(revoked.Name())
+	revokedReader := host.openReadOnly(revoked.Name())
 	shrinkByForce(cluster, revoked)
+	reader := host.openReadOnly(revoked.Name())
 	successor := host.openFile(revoked.Name())
 	successor.write(0, secondData)
+	require.ErrorIs(t, revokedReader.tryRead(), client.ErrOwnershipLost)
 	require.ErrorIs(t, revoked.tryWrite(0, thirdData), client.ErrOwnershipLost)
 	host.fence()
 	successor.sync()

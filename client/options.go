@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
 
@@ -31,7 +32,7 @@ type OpenOptions struct {
 	// It is for an ordinary file, and with ReadOnly, what Resume is for an attachment.
 	ExpectedGeneration *uint64
 	// ReadOnly opens without an attachment. It takes nothing and fences nobody, and only
-	// a forced rollback or shrink of an image revokes it. Writes fail with fs.ErrPermission.
+	// a forced rollback or shrink revokes it. Writes fail with fs.ErrPermission.
 	ReadOnly bool
 	// Observer, if not nil, takes part in the handoffs of the File. Unless ReadOnly is set, it needs cluster version 2.
 	Observer Observer
@@ -62,8 +63,8 @@ func (o OpenOptions) validate(id uint64) error {
 	switch {
 	case len(o.Owner) > companion.MAX_OWNER_LENGTH:
 		return fmt.Errorf("%w: Owner has %d bytes, limit is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH)
-	case o.ReadOnly && len(readerOwnerPrefix+o.Owner) > companion.MAX_OWNER_LENGTH:
-		return fmt.Errorf("%w: Owner has %d bytes, limit with ReadOnly is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH-len(readerOwnerPrefix))
+	case o.ReadOnly && len(base.ReaderOwnerPrefix+o.Owner) > companion.MAX_OWNER_LENGTH:
+		return fmt.Errorf("%w: Owner has %d bytes, limit with ReadOnly is %d", fs.ErrInvalid, len(o.Owner), companion.MAX_OWNER_LENGTH-len(base.ReaderOwnerPrefix))
 	case len(o.GuestID) > companion.MAX_NAME_LENGTH:
 		return fmt.Errorf("%w: GuestID has %d bytes, limit is %d", fs.ErrInvalid, len(o.GuestID), companion.MAX_NAME_LENGTH)
 	case o.ResumeWrites && (o.Owner == "" || o.ReadOnly):

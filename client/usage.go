@@ -20,7 +20,7 @@ func (c *Client) getUsage(ctx context.Context, id base.FileID, owner string) (co
 	switch {
 	case isAnonymous || c.config.IsOwnerLive == nil:
 		return usage, nil
-	case c.config.IsOwnerLive(ctx, uint64(id), strings.TrimPrefix(owner, readerOwnerPrefix)):
+	case c.config.IsOwnerLive(ctx, uint64(id), strings.TrimPrefix(owner, base.ReaderOwnerPrefix)):
 		return companion.USAGE_LIVE, nil
 	}
 	usage, _ = c.getFileUsage(id, owner) // IsOwnerLive may have waited for an Open.

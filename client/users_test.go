@@ -73,6 +73,12 @@ func testForcedRollbackRevokesReaders(t *testing.T, cluster *testcluster.Cluster
 	for _, reader := range readers[:3] {
 		require.ErrorIs(t, reader.tryRead(), client.ErrOwnershipLost)
 	}
+
+	t.Log("a File that is read-only beside a member resumes as a reader")
+	hosts[2].openWithOptions(writer.Name(), client.OpenOptions{Guest: true})
+	besideMember := hosts[0].openFile(writer.Name())
+	hosts[0].openWithOptions(writer.Name(), client.OpenOptions{ReadOnly: true, ExpectedGeneration: new(besideMember.Generation())})
+
 	hosts[3].crash()
 	hosts[3].connect()
 	_, err := hosts[3].Open(newContext(t), writer.Name(), client.OpenOptions{ReadOnly: true, ExpectedGeneration: new(readers[3].Generation())})

@@ -160,7 +160,7 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
 		err = fmt.Errorf("socket %s is detached", socket.Path)
-	case socket != nil && socket.imageID != a.imageID && (a.record.ImageID == 0 || !request.connection.isAdopted):
+	case socket != nil && socket.imageID != a.imageID && a.isNewDiskLocked(request.connection):
 		err = socket.checkImage(a.imageID)
 	case a.record.ImageID == 0:
 		err = a.openFirstLocked(request)
@@ -176,6 +176,11 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	}
 	a.recordNodeLocked(request.connection, true)
 	return nil
+}
+
+// isNewDiskLocked is false if c may be the reconnection of a disk that has the image of a.
+func (a *attachment) isNewDiskLocked(c *connection) bool {
+	return a.record.ImageID == 0 || a.record.IsUnplugged || !c.isAdopted && a.disk == nil && a.hasOtherNode(c)
 }
 
 // openFirstLocked records the attachment both before the servers know it and before the client does.

@@ -87,12 +87,10 @@ type imageSocket struct {
 
 func (s *imageSocket) isDetached() bool { return s.table.findSocket(s.Path) != s }
 
-var errOtherImage = errors.New("has been replaced since this socket was attached")
-
 // checkImage fails unless imageID is that of the image for which s was created.
 func (s *imageSocket) checkImage(imageID uint64) error {
 	if imageID != s.imageID {
-		return fmt.Errorf("image %q %w; run 'fencefs agent attach' again", s.Image, errOtherImage)
+		return fmt.Errorf("image %q has been replaced since this socket was attached; run 'fencefs agent attach' again", s.Image)
 	}
 	return nil
 }

@@ -51,6 +51,16 @@ func (a *attachment) hasOtherNode(c *connection) bool {
 	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket != c.nodeSocket })
 }
 
+// recordUnpluggedNodes keeps a new disk from resuming a, if QEMU has deleted all its nodes while they were disconnected.
+func (a *attachment) recordUnpluggedNodes() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	record, _ := a.table.records.nodes.load(a.key.getStoreKey()) // Without one, nothing is known.
+	if a.phase == phaseActive && len(record.Sockets) > 0 && !slices.ContainsFunc(record.Sockets, unixSocketID.exists) {
+		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(true))
+	}
+}
+
 // hotPlugRecord marks a running QEMU that has deleted a node of an export, or has had two.
 // Its command line then no longer describes that export's connections. It outlasts the attachment.
 type hotPlugRecord struct{ attachmentKey }

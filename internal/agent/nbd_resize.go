@@ -34,7 +34,10 @@ func (a *attachment) followSize(ctx context.Context) {
 		case <-a.sizeRequests:
 		case <-time.After(sizePollInterval):
 		}
-		a.disconnectOutdatedClients(ctx, func(c *connection) bool { return c.hasReconnectDelay(a.key.Image) && !a.mayHaveHotPluggedNode() })
+		a.disconnectOutdatedClients(ctx, func(c *connection) bool {
+			// QEMU closes a disconnected read-only node without a reconnection, so the agent would miss its end.
+			return !a.file.Load().IsReadOnly() && c.hasReconnectDelay(a.key.Image) && !a.mayHaveHotPluggedNode()
+		})
 	}
 }
 

@@ -57,7 +57,8 @@ type attachmentRecord struct {
 	// HasHashedSerial and SectorSize are those of client.DiskProperties, for vhost-user.
 	HasHashedSerial bool   `json:"has_hashed_serial,omitempty"`
 	SectorSize      uint32 `json:"sector_size,omitempty"`
-	// IsUnplugged means that the process has closed its last vhost-user connection with the rings stopped.
+	// IsUnplugged means that the process has closed its last vhost-user connection with the rings stopped,
+	// or had no NBD node left when its socket got another image.
 	IsUnplugged bool `json:"is_unplugged,omitempty"`
 	// IsEnding means that only the detach remains to be done.
 	IsEnding bool `json:"is_ending,omitempty"`

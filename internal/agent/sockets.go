@@ -79,6 +79,9 @@ func (t *socketTable) attach(ctx context.Context, socket Socket) (path string, e
 	if err != nil {
 		return "", cmp.Or(context.Cause(ctx), explainMissingImage(socket.Image, err))
 	}
+	for _, a := range t.server.attachments.listUsersOfOtherImage(socket.Path, imageID) {
+		a.recordUnpluggedNodes()
+	}
 	err = t.createSocket(ctx, socket, imageID)
 	if err != nil || !hasDefaultPath {
 		return socket.Path, err
@@ -94,7 +97,7 @@ func (t *socketTable) attach(ctx context.Context, socket Socket) (path string, e
 		switch {
 		case err != nil:
 			return "", err
-		case slices.Contains(stalePaths, socket.Path), t.server.attachments.hasUserOfOtherImage(socket.Path, imageID):
+		case slices.Contains(stalePaths, socket.Path), len(t.server.attachments.listUsersOfOtherImage(socket.Path, imageID)) > 0:
 		case generation == firstGeneration:
 			return socket.Path, nil
 		default:
@@ -164,10 +167,10 @@ func (t *attachmentTable) findRunningAttachment(socketPath string) *attachment {
 	return nil
 }
 
-// hasUserOfOtherImage reports whether a running process has an attachment at socketPath to an earlier image of its name.
-func (t *attachmentTable) hasUserOfOtherImage(socketPath string, imageID uint64) bool {
-	return slices.ContainsFunc(t.listAttachments(), func(a *attachment) bool {
-		return a.key.SocketPath == socketPath && a.imageID != imageID && !a.key.Peer.hasExited()
+// listUsersOfOtherImage returns the attachments that running processes have at socketPath to an earlier image of its name.
+func (t *attachmentTable) listUsersOfOtherImage(socketPath string, imageID uint64) []*attachment {
+	return slices.DeleteFunc(t.listAttachments(), func(a *attachment) bool {
+		return a.key.SocketPath != socketPath || a.imageID == imageID || a.key.Peer.hasExited()
 	})
 }
 

@@ -19,7 +19,7 @@ func (a *attachment) isLostBy(err error) bool {
 	defer a.mutex.Unlock()
 	_, isClientError := errors.AsType[*fs.PathError](err)
 	isPermanent := !isClientError || errors.Is(err, client.ErrOwnershipLost) || errors.Is(err, client.ErrDataLost) || errors.Is(err, fs.ErrNotExist)
-	return isPermanent && a.table.ctx.Err() == nil && a.record.ImageID != 0 && !a.record.IsUnplugged && (a.file.Load() == nil || errors.Is(err, errOtherImage))
+	return isPermanent && a.table.ctx.Err() == nil && a.record.ImageID != 0 && !a.record.IsUnplugged && a.file.Load() == nil
 }
 
 // failedDisk is a vhostuser.Backend that fails every request.

@@ -58,7 +58,7 @@ type File struct {
 	Tail      Tail `since:"3"`
 	// IsTruncating means that the bytes beyond Size await FinishTruncation.
 	IsTruncating bool `since:"3"`
-	// Generation counts the revocations of an ordinary file's writers or, from cluster version 8, of an image's readers.
+	// Generation counts the revocations of an ordinary file's writers.
 	Generation uint64 `since:"4"`
 	Naming     Naming `since:"5"`
 	// HasHashedSerial selects the serial number of the file as a disk. Files of earlier versions keep the one that their guests know.
@@ -71,6 +71,8 @@ type File struct {
 	SectorSize uint32 `since:"8"`
 	// Limits is nil if there are none. It is replaced, never changed.
 	Limits *base.Limits `since:"8"`
+	// ReaderGeneration counts the revocations of the file's readers.
+	ReaderGeneration uint64 `since:"8"`
 }
 
 // getWholeBlocks returns the blocks that lie entirely below the file's size.

@@ -35,7 +35,7 @@ type Open struct {
 	IsDirect bool `since:"4"`
 	// Appends is set once the client's own request has grown the file during this open.
 	Appends *Appends `since:"4"`
-	// IsRevoked means that the open only reads an image, whose data the operator has discarded since.
+	// IsRevoked means that the open only reads a file, whose data the operator has discarded since.
 	IsRevoked bool `since:"8"`
 }
 

@@ -26,6 +26,8 @@ type LostOpen struct {
 // User is a process that has a file open, or has had it open and is not known to have ended.
 type User struct {
 	Host, Owner string
+	// Instance is the owner of the user's clients, if it is detached.
+	Instance string
 	// Client answers for the user. It is zero while the user's instance has no client.
 	Client Client
 	// Attachment is zero for a read-only export, and for an open of an ordinary file.
@@ -37,6 +39,19 @@ type User struct {
 // IsDetached reports whether no client has the file open for u.
 func (u User) IsDetached() bool {
 	return u.LostOpen != 0 || u.Attachment.ID != 0 && u.Attachment.Client == 0
+}
+
+// MayBeGuest reports whether the records of a detached user allow that it is a guest with a writable disk.
+func (u User) MayBeGuest() bool {
+	if u.Attachment.ID != 0 {
+		return u.Attachment.Kind == UserGuest
+	}
+	return !strings.HasPrefix(u.Owner, base.AnonymousOwnerPrefix) && !strings.HasPrefix(u.Owner, base.ReaderOwnerPrefix)
+}
+
+func (id ownerID) getClientOwner() string {
+	_, owner, _ := strings.Cut(string(id), "\x00")
+	return owner
 }
 
 // isReader reports whether u continues to read an image after a write by another user.
@@ -67,7 +82,7 @@ func (s *State) ListUsers(id base.FileID) (users []User) {
 	file, _ := s.files.Get(id)
 	for _, attachment := range s.ListAttachments(id) {
 		if client, _ := s.FindAttachmentClient(attachment); attachment.hasUser() {
-			users = append(users, User{Host: attachment.Host, Owner: attachment.Owner, Client: client, Attachment: attachment})
+			users = append(users, User{Host: attachment.Host, Owner: attachment.Owner, Instance: attachment.Instance.getClientOwner(), Client: client, Attachment: attachment})
 		}
 	}
 	for _, open := range s.opens.Scan(id) {
@@ -77,7 +92,7 @@ func (s *State) ListUsers(id base.FileID) (users []User) {
 	}
 	for _, lost := range s.lostOpens.Scan(id) {
 		client, _ := s.findOwnerClient(lost.Instance)
-		users = append(users, User{Host: lost.Instance.getHost(), Owner: lost.Owner, Client: client, LostOpen: lost.Number})
+		users = append(users, User{Host: lost.Instance.getHost(), Owner: lost.Owner, Instance: lost.Instance.getClientOwner(), Client: client, LostOpen: lost.Number})
 	}
 	return users
 }
@@ -191,17 +206,17 @@ func (c ForgetLostOpen) apply(s *State) (None, error) {
 	return None{}, nil
 }
 
-// revokeReaders ends the read-only exports of an image whose data the operator discards. The caller ensures that it has no
-// layout. A reader that has no open compares File.Generation after its next OPEN.
+// revokeReaders ends the read-only exports of a file whose data the operator discards. The caller ensures that it has no
+// layout. A reader that has no open compares File.ReaderGeneration after its next OPEN.
 func (s *State) revokeReaders(id base.FileID) {
 	file, _ := s.files.Get(id)
-	if !s.recordsLostOpens() || !file.IsImage {
+	if !s.recordsLostOpens() || file.Type != TypeRegular {
 		return
 	}
-	file.Generation++
+	file.ReaderGeneration++
 	s.files.Set(id, file)
 	for _, open := range s.opens.Values(id) {
-		if client, _ := s.clients.Get(open.Client); !client.Stock && open.isUnattachedUser(file) {
+		if client, _ := s.clients.Get(open.Client); !client.Stock && open.Access == ShareRead {
 			open.IsRevoked = true
 			s.opens.Set(id, open.StateID.Number, open)
 		}

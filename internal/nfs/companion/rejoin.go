@@ -43,7 +43,7 @@ func (c Client) GetOutcome(ctx context.Context, request OutcomeArguments) (isApp
 }
 
 // GetGeneration returns the generation of an ordinary file. It fails with ERR_NOT_FOUND unless owner has it open for writing.
-// For an empty owner it returns the generation of an image's readers, which a server of release 0.4.0 answers with ERR_NOT_FOUND.
+// For an empty owner it returns the generation of any file's readers, which a server of release 0.4.0 answers with ERR_NOT_FOUND.
 func (c Client) GetGeneration(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (uint64, error) {
 	var result GenerationResult
 	err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)

@@ -209,6 +209,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if err := checkForcedCommand(l, force, command); err != nil {
 		return explainExistingImage(err, request.NewName)
 	}
+	l.ReleaseEndedUsers(ctx, source.ID) // The readers of its snapshots refuse only the rename itself.
 	// A guest reconnects to its image by name.
 	err = l.changeUnusedImage(ctx, request.Name, force, func() error { return nil })
 	if err != nil {

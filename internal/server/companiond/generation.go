@@ -14,8 +14,8 @@ func (s *service) CompanionV1GetGeneration(_ context.Context, arguments *compani
 	result.Status = s.serve(arguments.Client, func(c caller) error {
 		c.View(func(state *metadata.State) {
 			file, _ := state.GetFile(id)
-			if file.IsImage == isOfReaders {
-				result.Generation = file.Generation
+			if result.Generation = file.Generation; isOfReaders {
+				result.Generation = file.ReaderGeneration
 			}
 		})
 		if isOfReaders {

@@ -199,10 +199,19 @@ func (c *Coordinator) ListUsers(file base.FileID) (users []metadata.User) {
 	return users
 }
 
-// ReleaseEndedUsers asks once about each detached user of a file, and releases those that have ended. It fences no host.
+// ReleaseEndedUsers asks once about each detached user of a file or its snapshots, and releases those that have ended. It fences no host.
 func (c *Coordinator) ReleaseEndedUsers(ctx context.Context, file base.FileID) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
+	c.releaseEndedUsersOfFile(ctx, file)
+	var snapshots []metadata.Snapshot
+	c.View(func(state *metadata.State) { snapshots = state.ListSnapshots(file) })
+	for _, snapshot := range snapshots {
+		c.releaseEndedUsersOfFile(ctx, snapshot.ID)
+	}
+}
+
+func (c *Coordinator) releaseEndedUsersOfFile(ctx context.Context, file base.FileID) {
 	for _, user := range c.ListUsers(file) {
 		if !user.IsDetached() || user.Client.ID == 0 {
 			continue

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -45,7 +46,7 @@ func (c *Coordinator) QuerySources(
 	}
 	sources = slices.DeleteFunc(sources, func(source base.Source) bool { return source.HasEnded && source.Incarnation == 0 })
 	if isShared {
-		sources = selectSharedSources(sources, guestID)
+		sources = selectSharedSources(sources, guestID, c.hasClient)
 	}
 	return sources[:min(len(sources), base.MaxSourceCount)], nil
 }
@@ -72,13 +73,14 @@ func (c *Coordinator) RecordTableLoad(ctx context.Context, client metadata.Clien
 
 // selectSharedSources returns the users that have guestID, or cannot tell theirs. If none has it, any
 // guest may be the source, so their requests prove nothing, and it returns them without their Activity.
-func selectSharedSources(users []base.Source, guestID string) (sources []base.Source) {
+// A user without a client counts only then, because a dead host would otherwise delay every migration.
+func selectSharedSources(users []base.Source, guestID string, hasClient func(base.Source) bool) (sources []base.Source) {
 	hasGuestID := func(user base.Source) bool { return guestID != "" && user.GuestID == guestID }
 	isIdentified := slices.ContainsFunc(users, hasGuestID)
 	for _, user := range users {
 		if hasGuestID(user) {
 			sources = append(sources, user)
-		} else if user.IsSilent || user.HasEnded || !isIdentified && user.Incarnation != 0 {
+		} else if user.IsSilent && (!isIdentified || hasClient(user)) || user.HasEnded || !isIdentified && user.Incarnation != 0 {
 			sources = append(sources, base.Source{SourceID: user.SourceID})
 		}
 	}
@@ -89,39 +91,39 @@ func newSourceID(client metadata.Client, owner string) base.SourceID {
 	return base.SourceID{Host: client.Host, Instance: client.Owner, Owner: owner}
 }
 
+// listSourceIDs includes a guest whose client has expired, because its QEMU may outlive its agent.
 func listSourceIDs(state *metadata.State, file base.FileID, evidence base.ImageEvidence, destination base.SourceID) (ids []base.SourceID) {
-	addSource := func(client metadata.Client, owner string) {
-		if id := newSourceID(client, owner); client.ID != 0 && !client.Stock && id != destination {
-			ids = append(ids, id)
-		}
-	}
-	ownership := state.GetOwnership(file)
-	for _, member := range ownership.ListAttachments(metadata.Role.MayRunGuest) {
-		if client, _ := state.FindAttachmentClient(member); member.ID < evidence.Attachment {
-			addSource(client, member.Owner)
-		}
-	}
 	for _, user := range state.ListUsers(file) {
-		if evidence.IsShared {
-			addSource(user.Client, user.Owner)
+		id := base.SourceID{Host: user.Host, Instance: cmp.Or(user.Client.Owner, user.Instance), Owner: user.Owner}
+		isOlderMember := user.Attachment.Role.MayRunGuest() && user.Attachment.ID < evidence.Attachment
+		if (evidence.IsShared || isOlderMember && user.Attachment.ID != 0) && !user.Client.Stock && (user.Client.ID != 0 || user.MayBeGuest()) && id != destination {
+			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
+// hasClient reports whether a client can answer for source.
+func (c *Coordinator) hasClient(source base.Source) (found bool) {
+	c.View(func(state *metadata.State) {
+		_, found = state.FindConfirmedClient(metadata.ClientIdentity{Host: source.Host, Owner: source.Instance})
+	})
+	return found
+}
+
 // queryActivity returns nil if the client of id has not answered, and is not silent yet.
-// A silent one with an open or an attachment counts until it expires, because its QEMU may outlive its agent.
+// A silent one counts for as long as it is a user or has an attachment.
 func (c *Coordinator) queryActivity(ctx context.Context, file base.FileID, id base.SourceID) *base.Activity {
 	var client metadata.Client
 	var isAttached bool
 	c.View(func(state *metadata.State) {
 		client, _ = state.FindConfirmedClient(metadata.ClientIdentity{Host: id.Host, Owner: id.Instance})
-		isAttached = slices.ContainsFunc(state.ListUsers(file), func(user metadata.User) bool { return user.Client.ID == client.ID && user.Owner == id.Owner }) ||
+		isAttached = slices.ContainsFunc(state.ListUsers(file), func(user metadata.User) bool { return user.Host == id.Host && user.Owner == id.Owner }) ||
 			slices.ContainsFunc(state.GetOwnership(file).Attachments, func(other metadata.Attachment) bool { return other.Host == id.Host && other.Owner == id.Owner })
 	})
 	untilSilent := c.config.RecallTimeout - c.GetSilenceTime(client.ID)
 	if client.ID == 0 || untilSilent <= 0 {
-		return &base.Activity{HasEnded: client.ID == 0 || !isAttached, IsSilent: true}
+		return &base.Activity{HasEnded: !isAttached, IsSilent: true}
 	}
 	ctx, cancel := context.WithTimeout(ctx, untilSilent)
 	defer cancel()

@@ -6,8 +6,8 @@ A model tester found it.
 
 **Cause.** The attachment outlived the unplug, and only a first open compared its image with the socket's. The handover of connections later hid that for an orderly restart, so the script now kills the agent.
 
-**Fix.** Every connection is compared. While a running process has another image at a path, `attach` prints a second socket.
+**Fix.** While a running process has another image at a path, `attach` prints a second socket, and a disk that is known to be new is refused at the first.
 
-**Cost.** Once the name's socket serves a new image, a reader of the old one cannot reconnect.
+**Cost.** None.
 
 **Test.** The script `reinserted_medium_reads_previous_image`.

@@ -6,7 +6,7 @@ A model tester found it.
 
 **Cause.** A rollback revoked only attachments.
 
-**Fix.** A rollback or a shrink revokes the readers' opens, and raises the image's generation. A reader compares that at each later OPEN, and whenever another File on its client opens the image, whose layout it would share.
+**Fix.** A rollback or a shrink revokes the readers' opens, and raises their generation. A reader compares that at each later OPEN, and whenever another File on its client opens the image, whose layout it would share.
 
 **Cost.** One more call to open a reader.
 

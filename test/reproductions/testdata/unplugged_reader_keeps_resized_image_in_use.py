@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A read-only NBD disk that is unplugged after a resize keeps its image in use until its QEMU exits.
 
-Steps: a guest has an idle read-only disk with reconnect-delay. 'image resize' grows the image, so the agent ends the connection.
+Steps: a guest has an idle read-only disk with reconnect-delay. 'image resize' grows the image, which made the agent end the connection.
 The disk is unplugged and its node deleted. QEMU does not flush a read-only node, so it neither reconnects nor sends NBD_CMD_DISC.
 Expected: 'image delete' succeeds, because QEMU has closed the node's socket. --control omits the resize.
 """
@@ -17,7 +17,7 @@ def is_reproduced() -> bool:
         machine = Machine(cluster, arguments)
         if not IS_CONTROL:
             cluster.run_command("image", "resize", "data", "--size", "16MiB")
-            assert wait_until(lambda: "making an NBD client reconnect" in cluster.read_log("host0", 100), 90)
+            wait_until(lambda: "making an NBD client reconnect" in cluster.read_log("host0", 100), 10)  # A correct agent keeps the connection.
         machine.execute_command("device_del", {"id": "device0"})
         assert wait_until(lambda: not machine.execute_command("query-block"), 30)
         machine.execute_command("blockdev-del", {"node-name": "disk0"})
