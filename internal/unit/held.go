@@ -28,6 +28,9 @@ func (n *nexus) holdTask(task *target.Task, permission *permission) error {
 	n.heldTasks = append(n.heldTasks, held)
 	n.unit.faults.heldBytes.Add(int64(len(held.Data)))
 	n.statistics[heldCount]++
+	if _, isLeader := permission.key.LeaderTerm(); !isLeader {
+		n.statistics[heldHostCount]++
+	}
 	return nil
 }
 

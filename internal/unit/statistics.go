@@ -21,6 +21,7 @@ const (
 	conflictCount
 	abortedCount
 	heldCount
+	heldHostCount
 	mediumErrorCount
 	statisticCount
 )
@@ -48,14 +49,15 @@ func (s *sharedStatistics) moveFrom(batch *statistics) {
 
 func (s *sharedStatistics) getCounters() control.Counters {
 	return control.Counters{
-		ReadCount:           s[readCount].Load(),
-		ReadBytes:           s[readBytes].Load(),
-		WriteCount:          s[writeCount].Load(),
-		WrittenBytes:        s[writtenBytes].Load(),
-		FlushCount:          s[flushCount].Load(),
-		ConflictCount:       s[conflictCount].Load(),
-		AbortedCommandCount: s[abortedCount].Load(),
-		HeldCommandCount:    s[heldCount].Load(),
-		MediumErrorCount:    s[mediumErrorCount].Load(),
+		ReadCount:            s[readCount].Load(),
+		ReadBytes:            s[readBytes].Load(),
+		WriteCount:           s[writeCount].Load(),
+		WrittenBytes:         s[writtenBytes].Load(),
+		FlushCount:           s[flushCount].Load(),
+		ConflictCount:        s[conflictCount].Load(),
+		AbortedCommandCount:  s[abortedCount].Load(),
+		HeldCommandCount:     s[heldCount].Load(),
+		HeldHostCommandCount: s[heldHostCount].Load(),
+		MediumErrorCount:     s[mediumErrorCount].Load(),
 	}
 }

@@ -15,6 +15,7 @@ After the ring became the default on disks, each run of `.ci/run` failed one to 
 | `TestBackupOfTheEarlierReleaseIsRestored` | It took its backup between the guest's close and its detachment, so the restore revoked the attachment. 3 of 31 runs failed, all at a load near 700 | It waits for the detachment |
 | `TestReturnOfALayoutLogsItsStamp`, `TestConversionSurvivesKills`, `TestRenumberedClusterServesItsData` | The leader's next stamp, the conversion's end or the agent's stop came before the test's next step | A fault holds the first two, and the third waits for the detachment |
 | `TestProtections/fence-before-reissue`, and the other scenarios that hold the leader's path to a unit | Once a probe of the leader has waited 600 ms, `GET_UNITS` answers no host, by design. A successor that started later than that never logged in. A delay of 3 s after the hold repeats it | The successor logs in first. It passes with a delay of 7 s |
+| `TestProtections/abort-on-preempt` | It paused the host once the unit held two commands, which could be the leader's zeroing or archive. Then the host's write was never sent. A new host during the stall, whose key is archived, repeats it | The unit counts the held commands of hosts, and this test and its Linux twin wait for those |
 | `TestLIO` | QEMU's user network drops a SYN whose ARP request is unanswered for 1 s, and repeats it after 6 s. A login has 5 s. With all frames held for 2 s, the first connection took 6.4 s, and the next 2.1 s. The failed run has no packet trace, so this cause is inferred for it | The guest pings the host first, and answers no ARP request. Without the ping, the test always fails with the same message. A guest that gets no processor for 5 s would still fail it |
 | `TestModel` of `client` | A bug of the product: `Create` repeated a committed creation with a new verifier, and got `ErrExist` | One verifier for each call |
 

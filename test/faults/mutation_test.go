@@ -89,7 +89,7 @@ func queueWriteAcrossPreempt(s *scenario) {
 	holder := s.openOnAgent(testImage)
 	releaseQueue := s.injectFault(workload.StallUnitQueue, s.Units[0])
 	queued := holder.startSave(nextBlocks)
-	testcluster.WaitUntil(s.t, "the unit holds the write and its flush", func() bool { return s.getUnitCounters().HeldCommandCount >= 2 })
+	testcluster.WaitUntil(s.t, "the unit holds the write and its flush", func() bool { return s.getUnitCounters().HeldHostCommandCount >= 2 })
 	resumeHolder := s.injectFault(workload.PauseHost, s.Agents[0])
 	successor, takeover := s.startTakeover(testImage, holder, firstBlock)
 	testcluster.WaitUntil(s.t, "the unit has preempted the holder", func() bool {

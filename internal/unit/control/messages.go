@@ -125,6 +125,8 @@ type Counters struct {
 	AbortedCommandCount uint64 `json:"aborted_command_count"`
 	HeldCommandCount    uint64 `json:"held_command_count"` // Commands that entered the held queue.
 	MediumErrorCount    uint64 `json:"medium_error_count"`
+	// HeldHostCommandCount is the part of HeldCommandCount that entered the queue under a host's key.
+	HeldHostCommandCount uint64 `json:"held_host_command_count"`
 }
 
 // Stamp orders the requests that change a unit. The unit refuses a request

@@ -139,7 +139,7 @@ func testPauseWithQueuedWrites(h *linuxHost, waitsForExpiry bool) {
 	for _, file := range files {
 		staleWrites.Go(func() { expectRefusal(file) })
 	}
-	h.waitForUnitCounter("the guest's writes are queued", len(files), func(c control.Counters) uint64 { return c.HeldCommandCount })
+	h.waitForUnitCounter("the guest's writes are queued", len(files), func(c control.Counters) uint64 { return c.HeldHostCommandCount })
 	require.NoError(h.t, h.machine.Execute("stop", nil, nil))
 	resumeTime := time.Now().Add(pauseTime)
 
