@@ -40,7 +40,7 @@ What remains, for blocks that an earlier release wrote:
 
 - After a crash, the replicas can differ in an *unflushed* write of that block with the same CRC. If the block is corrupt before the resynchronization reaches it, the repair takes the peer's side. No saved write is lost.
 - A corrupt block is not repaired from a peer that is behind for an unknown time, such as an old disk whose last flush has left the log. The peer saves its copy in `unproven-blocks`.
-- While either replica runs 0.4.0, a secondary that cannot read its copy keeps it if the CRCs are equal.
+- While the primary runs 0.4.0, a secondary that cannot read its copy keeps it if the CRCs are equal.
 - The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
 - If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more. Beyond that it needs a mirror's stored checksums as a hint. Rehashing a region at its first overwrite would end this limit, for a read of 1 MiB each.
 

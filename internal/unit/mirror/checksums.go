@@ -3,6 +3,7 @@ package mirror
 import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/datahash"
+	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
 	"github.com/fencefs/fencefs/internal/unit/store"
 	"github.com/fencefs/fencefs/internal/unit/store/ring"
 )
@@ -41,6 +42,19 @@ func (v *Volume) getPeerHistory(link *link, offset base.DeviceOffset) store.Peer
 	peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.PeerName, offset)}
 	peer.HasCRCVersions = v.options.Owner.GetCommonCounter() != 0 || peer.HasVersionOfOpen && !v.store.GetHasher().HasWrittenCRC()
 	return peer
+}
+
+// mayHaveReadError judges the reply to a fetch of the block at offset. Release 0.4.0 gives no
+// cause for an empty one, but a block that it has read before is now invalid at this primary's request.
+func (l *link) mayHaveReadError(reply stream.Message, offset base.DeviceOffset) bool {
+	if l.peerKey != datahash.NoKey {
+		return reply.Offset == stream.ReadFailed
+	}
+	if len(reply.Payload) > 0 {
+		l.fetchedBlocks.Store(offset, nil)
+	}
+	_, wasFetched := l.fetchedBlocks.Load(offset)
+	return !wasFetched
 }
 
 // checkVersion fails unless content, which is empty if the secondary cannot read it, is the last version of the block at offset.

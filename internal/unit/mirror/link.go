@@ -34,6 +34,8 @@ type link struct {
 	needsBaseline bool
 	// ownKey is the checksum key in the hello, and peerKey that of a stream.TypeChecksumKey before the reply.
 	ownKey, peerKey datahash.Key
+	// fetchedBlocks has the offsets that a peer without a key has read on this stream.
+	fetchedBlocks sync.Map
 	// checksumRecoveries has the sync.OnceValue of each region for which recoverChecksums has run.
 	checksumRecoveries sync.Map
 	// ended is closed when the stream has failed with err and its goroutines have stopped.

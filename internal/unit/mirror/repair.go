@@ -129,7 +129,7 @@ func (v *Volume) fetchLastVersion(link *link, offset base.DeviceOffset) ([]byte,
 	reply, err := link.call(stream.NewRangeMessage(stream.TypeFetch, base.NewRange(offset, base.BlockSize)))
 	switch {
 	case err != nil || isInSync:
-	case reply.Offset == stream.ReadFailed && v.store.GetHasher().HasCRCBlocks() && !v.getPeerHistory(link, offset).HasCRCVersions:
+	case link.mayHaveReadError(reply, offset) && v.store.GetHasher().HasCRCBlocks() && !v.getPeerHistory(link, offset).HasCRCVersions:
 		err = errAmbiguousChecksum // An equal checksum would make the secondary keep a copy that may be outdated, and readable later.
 	default:
 		err = v.checkVersion(link, reply.Payload, offset)

@@ -1,10 +1,13 @@
-# A secondary of 0.4.0 keeps an unreadable, outdated copy with an equal CRC (open)
+# A secondary of 0.4.0 kept an unreadable, outdated copy
 
-Found by a model tester.
+**Found by** a model tester.
 
-**Symptom.** A block of 0.4.0 was corrupt on an upgraded primary. The secondary still ran 0.4.0, and could not read its outdated copy during the resynchronization.
-It kept that copy, and a repair then gave it to the guest.
+**Symptom.** As in [that bug](unreadable-stale-copy-with-equal-crc-is-kept.md), but beside a secondary that still ran 0.4.0: the guest read an old version.
 
-**Cause.** `fetchLastVersion` withholds the CRC only if the reply says `ReadFailed`, which 0.4.0 never does.
+**Cause.** That release does not report a read error in its reply.
 
-**Test.** The script `unreadable_stale_copy_with_equal_crc_is_kept --old-secondary`, as an expected failure.
+**Fix.** Any empty reply of it counts as one, unless it has read that block before on the same stream.
+
+**Test.** `unreadable_stale_copy_with_equal_crc_is_kept.py --old-secondary`.
+
+**Cost.** Such a secondary loses the checksum of a block that neither replica can read.
