@@ -50,7 +50,10 @@ func findNewestArchive(ctx context.Context, search *survey.DiskSearch, backup *m
 		known = append(known, metadata.Unit{Replicas: search.ListSlots(named)})
 		disks, err := search.OpenDisks(ctx, known)
 		if err == nil {
-			err = result.readLabels(ctx, search.Config, append(disks, result.takeGrownDisks(known)...), listLabelGroups)
+			err = result.readLabels(ctx, search.Config, disks, listLabelGroups)
+		}
+		if err == nil {
+			err = result.readLabels(ctx, search.Config, result.takeGrownDisks(known), listLabelGroups)
 		}
 		if err != nil {
 			return nil, err

@@ -8,6 +8,8 @@ Found by a model tester.
 
 **Fix.** That of [the grown logical unit](grown-third-party-unit-cannot-be-restored.md).
 
+The first version applied a known size only to the disks of an earlier round of the search, so a backup's size was never used. The script's `--backup` showed that.
+
 **Cost.** None: the added space is a hole.
 
 **Test.** The script `larger_replica_hides_archive_after_upgrade`, also with `--backup`.
