@@ -174,7 +174,7 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
 		return err
 	}
-	a.recordNodeLocked(request.connection, true)
+	a.addNodeLocked(request.connection)
 	return nil
 }
 
@@ -316,9 +316,10 @@ func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if isOrderly {
-		a.recordNodeLocked(removed, false)
+		a.removeNodeLocked(removed)
 	}
-	isClosed := isOrderly && len(a.listNodeSockets()) == 0
+	otherNodes, _ := a.listNodes()
+	isClosed := isOrderly && len(otherNodes) == 0
 	a.isClosed.Store(isClosed && len(a.listConnections()) == 1)
 	a.removeConnectionLocked(removed, isClosed && !a.isBarred.Load())
 	if removed.socket != nil {

@@ -45,8 +45,8 @@ type connection struct {
 	// guard is nil unless the connection has one. heldGuard is its state under the previous agent.
 	guard     *mirrorGuard
 	heldGuard guardProgress
-	// nodeSocket is the client's end of an NBD connection of a system QEMU, or zero.
-	nodeSocket unixSocketID
+	// node is zero unless this is an NBD connection of a system QEMU. It is constant once the export is open.
+	node qemuNode
 }
 
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.

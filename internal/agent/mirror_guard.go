@@ -89,10 +89,11 @@ func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 	if c.isAdopted { // The order in which connections resume does not tell which came second.
 		g.setState(c.heldGuard.State)
 		g.passedCount.Store(c.heldGuard.PassedCount)
-	} else if !hasWatch && (!c.peer.isSystemQEMU || !g.hasSecondConnection()) {
+	} else if !hasWatch && (!c.peer.isSystemQEMU || c.node.IsUnguarded || !g.hasSecondConnection()) {
 		g.setState(guardPassed)
 	}
 	if g.getState() == guardPassed {
+		c.opened.recordUnguardedNode(c)
 		return device, nil
 	}
 	c.guard = g
@@ -172,6 +173,8 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	g.passedCount.Store(passedCount)
 	if refusal != nil {
 		g.recordRefusal(refusal)
+	} else if isPassed {
+		go g.attachment.recordUnguardedNode(g.connection) // The held requests may be part of a migration's downtime.
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

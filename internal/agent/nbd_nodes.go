@@ -10,16 +10,29 @@ import (
 // QEMU reconnects an NBD node only at its next request, and keeps the node's old socket until then, or until it deletes
 // the node. So that socket proves that a node exists beside the open connections, also to the next agent.
 
-// nodeRecord has the client's end of each connection of a system QEMU that has not ended with NBD_CMD_DISC.
-type nodeRecord struct {
-	attachmentKey
-	Sockets []unixSocketID `json:"sockets"`
+// qemuNode is a connection of a system QEMU that has not ended with NBD_CMD_DISC.
+type qemuNode struct {
+	Socket unixSocketID `json:"socket"` // The client's end.
+	// IsUnguarded means that the node is known not to be the target of a block job.
+	IsUnguarded bool `json:"is_unguarded,omitempty"`
 }
 
-// listNodeSockets returns the recorded sockets that the client has not closed.
-func (a *attachment) listNodeSockets() []unixSocketID {
+type nodeRecord struct {
+	attachmentKey
+	Nodes []qemuNode `json:"nodes"`
+}
+
+// listNodes returns the recorded nodes, by whether the client still has their sockets.
+func (a *attachment) listNodes() (existing, closed []qemuNode) {
 	record, _ := a.table.records.nodes.load(a.key.getStoreKey()) // It is missing unless a system QEMU has connected.
-	return slices.DeleteFunc(record.Sockets, func(socket unixSocketID) bool { return !socket.exists() })
+	for _, node := range record.Nodes {
+		if node.Socket.exists() {
+			existing = append(existing, node)
+		} else {
+			closed = append(closed, node)
+		}
+	}
+	return existing, closed
 }
 
 // identifyNode precedes the addition of c to an attachment.
@@ -27,36 +40,62 @@ func (c *connection) identifyNode() (err error) {
 	if !c.peer.isSystemQEMU {
 		return nil
 	}
-	controlError := c.conn.Control(func(descriptor uintptr) { c.nodeSocket, err = identifyPeerSocket(int(descriptor)) })
+	controlError := c.conn.Control(func(descriptor uintptr) { c.node.Socket, err = identifyPeerSocket(int(descriptor)) })
 	return cmp.Or(controlError, err)
 }
 
-// recordNodeLocked records whether the node of c exists.
-func (a *attachment) recordNodeLocked(c *connection, exists bool) {
-	if c.peer.isSystemQEMU && (!exists || a.hasOtherNode(c)) {
-		a.recordHotPlug()
-	}
-	if c.nodeSocket == (unixSocketID{}) {
+// addNodeLocked follows the addition of c. QEMU flushes a writable node before it deletes
+// that, which ends with NBD_CMD_DISC. So c is the reconnection of one whose socket is closed.
+func (a *attachment) addNodeLocked(c *connection) {
+	if !c.peer.isSystemQEMU || a.disk != nil {
 		return
 	}
-	sockets := slices.DeleteFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket == c.nodeSocket })
-	if exists {
-		sockets = append(sockets, c.nodeSocket)
+	_, closed := a.listNodes()
+	c.node.IsUnguarded = !c.isAdopted && len(closed) > 0 && !slices.ContainsFunc(closed, func(node qemuNode) bool { return !node.IsUnguarded })
+	if a.hasOtherNode(c) {
+		a.recordHotPlug()
 	}
-	a.logFailure("cannot record the NBD nodes of a QEMU", a.table.records.nodes.save(nodeRecord{a.key, sockets}))
+	a.replaceNodeLocked(c, c.node)
+}
+
+// removeNodeLocked follows NBD_CMD_DISC.
+func (a *attachment) removeNodeLocked(c *connection) {
+	if c.peer.isSystemQEMU {
+		a.recordHotPlug()
+		a.replaceNodeLocked(c)
+	}
+}
+
+// recordUnguardedNode spares the reconnections of c a guard.
+func (a *attachment) recordUnguardedNode(c *connection) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if slices.Contains(a.listConnections(), c) {
+		a.replaceNodeLocked(c, qemuNode{c.node.Socket, true})
+	}
+}
+
+// replaceNodeLocked also forgets the nodes whose sockets are closed.
+func (a *attachment) replaceNodeLocked(c *connection, replacements ...qemuNode) {
+	if c.node.Socket == (unixSocketID{}) {
+		return
+	}
+	nodes, _ := a.listNodes()
+	nodes = append(slices.DeleteFunc(nodes, func(node qemuNode) bool { return node.Socket == c.node.Socket }), replacements...)
+	a.logFailure("cannot record the NBD nodes of a QEMU", a.table.records.nodes.save(nodeRecord{a.key, nodes}))
 }
 
 // hasOtherNode reports whether the client has a node other than that of c, connected or not.
 func (a *attachment) hasOtherNode(c *connection) bool {
-	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(a.listNodeSockets(), func(socket unixSocketID) bool { return socket != c.nodeSocket })
+	nodes, _ := a.listNodes()
+	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(nodes, func(node qemuNode) bool { return node.Socket != c.node.Socket })
 }
 
 // recordUnpluggedNodes keeps a new disk from resuming a, if QEMU has deleted all its nodes while they were disconnected.
 func (a *attachment) recordUnpluggedNodes() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	record, _ := a.table.records.nodes.load(a.key.getStoreKey()) // Without one, nothing is known.
-	if a.phase == phaseActive && len(record.Sockets) > 0 && !slices.ContainsFunc(record.Sockets, unixSocketID.exists) {
+	if existing, closed := a.listNodes(); a.phase == phaseActive && len(existing) == 0 && len(closed) > 0 {
 		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(true))
 	}
 }
