@@ -225,3 +225,23 @@ func TestRollingUpgradeFromRelease040KeepsSnapshotsWorking(t *testing.T) {
 		})
 	}
 }
+
+// A server of 0.4.0 refuses the query for the readers' generation, but its reply has that of the writers.
+func TestReaderOfOnceRevokedSharedImageOutlastsTheUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, buildRelease(t, "0.4.0"), t.TempDir())
+	c.RunCLI("image", "create", "shared", "--size=1MiB", "--shared")
+	expected, actual := bytes.Repeat([]byte{7}, base.BlockSize), make([]byte, base.BlockSize)
+	writer := c.dialExport("host0", "shared")
+	writer(nbd.Call{Command: nbd.CommandWrite, Data: expected})
+	writer(nbd.Call{Command: nbd.CommandFlush})
+	c.RunCLI("image", "rename", "shared", "renamed", "--force")
+	c.upgradeNode("host1")
+	reader := c.dialExport("host1", "renamed//readonly")
+	for _, name := range append(slices.Clone(serverNames), "host1") {
+		c.upgradeNode(name)
+	}
+	if reader(nbd.Call{Command: nbd.CommandRead, Data: actual}); !bytes.Equal(actual, expected) {
+		t.Error("the reader does not get the flushed write")
+	}
+}

@@ -46,8 +46,10 @@ func (c Client) GetOutcome(ctx context.Context, request OutcomeArguments) (isApp
 // For an empty owner it returns the generation of any file's readers, which a server of release 0.4.0 answers with ERR_NOT_FOUND.
 func (c Client) GetGeneration(ctx context.Context, client base.ClientID, file base.FileID, owner []byte) (uint64, error) {
 	var result GenerationResult
-	err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status)
-	return result.Generation, err
+	if err := c.call(ctx, procedureGetGeneration, &AttachArguments{uint64(client), uint64(file), owner}, &result, &result.Status); err != nil {
+		return 0, err // Release 0.4.0 sends the writers' generation even then.
+	}
+	return result.Generation, nil
 }
 
 // FindClaim returns the first part of fileRange that RegrantRange would not refuse with ERR_RANGE_LOST, or an empty range.
