@@ -11,3 +11,5 @@
 **Test.** `TestChecksumTellsVersionsWithEqualCRCApart`, and `kill_exposes_other_images_sector_with_equal_crc.py`. That script needs about 20,000 random pauses to hit the window, so CI does not run it.
 
 **Cost.** See that decision.
+
+The script is in no list of `test/reproductions`. It must pause the unit between two stores to memory: with the fix, one run did so and passed, and another gave up after 54,700 pauses.
