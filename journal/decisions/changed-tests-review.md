@@ -114,3 +114,20 @@ A model reviewer that wrote none of them read every change to an existing test o
 | `TestDrainBacksOffFromACorruptBlock`, `TestStalledLogDoesNotGetAPromptHolderFenced`, `TestDisplacementWaitsForTheReplayOfALiveHolder`, the lease tests of `nfsd` | Sound. Each keeps its bound relative to the time that has passed, or to its lease |
 | `TestNewRingsAdmitNoOutdatedVhostUserSave` | Sound. The restored guest has no earlier write to report, and its next one must fail |
 | `TestRefusedMigrationLeavesTheGuestOnItsSource` (088627a) | Sound. The former test needed a refusal that its workload does not ensure. This one requires the source's refusal, its next save, and the rejected write on a later destination. Both guests have one agent; `TestUnorderedRingsMigrateSafelyOnFullDisks` requires a refusal between hosts |
+
+### The changes that came with its fixes
+
+The same reviewer read them by their diffs.
+
+| Test or change | Verdict |
+|---|---|
+| Restores of a backup from before the archive pass `--discard-later-changes` | Sound. The flag accepts only the loss of later extents, `restore_later_test.go` requires the refusal without it, and the data checks are unchanged |
+| `TestProcessCannotReconnectToAnotherImageOfTheSameName` deletes by force; `TestFileLivesUntilLastLinkAndOpenAreGone` opens anonymously | Sound. An idle user now keeps its image, and neither test is about that |
+| Three scripts restart the agent with SIGKILL | Sound. A handover had removed their trigger, and the `handover_*` scripts have SIGTERM |
+| `unplugged_reader_keeps_resized_image_in_use` no longer requires the reconnection | Sound. That was its cause, and the deletion must still succeed |
+| `testRevokedWriterCannotUseItsSuccessorsLayout`, `earlier_release_restores_other_images_data`, the ring's sectors with CRC trailers, the upgrades from 0.4.0 | Stricter. Each adds an assertion or a case |
+| The checker imports `crctrailer` | Sound. That only shapes test data, and no node's code uses it |
+| `revert_exposes_archive_area` makes 12 attempts instead of 4 | Its check of the data is unchanged, but it is weak. Its set-up depends on sleeps, and it also repeats an attempt whose cluster has not become healthy. No deterministic test covers its fix |
+| `kill_exposes_other_images_sector_with_equal_crc` is in neither list | It needs about 20,000 pauses. Only `TestChecksumTellsVersionsWithEqualCRCApart` guards its fix in CI |
+
+The other changes add cases, or follow signatures and version numbers.
