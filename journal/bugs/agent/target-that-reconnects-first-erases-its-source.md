@@ -1,0 +1,9 @@
+# A block copy's target that reconnects before its source erases the image (open)
+
+A model tester found it.
+
+**Symptom.** A block copy onto its own image starts during an agent outage, the guest makes a request, and the target reconnects first. The job erases the image and reports success.
+
+**Cause.** `replaceNodeLocked` in `internal/agent/nbd_nodes.go` forgets every closed node at the first reconnection. `hasSecondConnection` then finds no source, and the target gets no guard.
+
+**Test.** `test/reproductions/testdata/target_that_reconnects_first_erases_its_source.py`
