@@ -51,6 +51,23 @@ func (s *State) FindCloneParent(clone File) (Snapshot, bool) {
 	return snapshot, err == nil
 }
 
+// listParentUnits returns the units on which the layers of a clone depend on its parent.
+// A restore from an old disk can leave the parent without a handle on some of those.
+func (s *State) listParentUnits(clone File) []base.UnitID {
+	parent := s.GetLayer(clone.Layering.Parent)
+	units := parent.ListUnits()
+	if parent.ID == 0 || s.GetClusterVersion() < base.ClusterVersion8 {
+		return units
+	}
+	for _, unit := range s.GetLayer(clone.Layering.Layer).ListUnits() {
+		hasHandle := func(layer Layer) bool { return slices.Contains(layer.ListUnits(), unit) }
+		if !hasHandle(parent) && (s.findAncestor(parent.ID, hasHandle).ID != 0 || s.hasVisibleExtent(s.getLayerView(parent.ID), unit)) {
+			units = append(units, unit)
+		}
+	}
+	return units
+}
+
 // PrepareClones adds a head under Snapshot, or under one of its copies, for each of Specs. The caller puts
 // them on the units, and applies CreateClones or AbandonLayers.
 type PrepareClones struct {

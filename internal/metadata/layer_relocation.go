@@ -24,13 +24,13 @@ type layeredRelocation struct {
 	BeginRelocation
 	state *State
 	image File
-	// parentUnits are those on which a clone's parent has handles.
+	// parentUnits are the result of listParentUnits.
 	parentUnits []base.UnitID
 }
 
 func (s *State) newLayeredRelocation(command BeginRelocation, image File) layeredRelocation {
 	command.Flattens = command.Flattens && image.IsClone()
-	return layeredRelocation{command, s, image, s.GetLayer(image.Layering.Parent).ListUnits()}
+	return layeredRelocation{command, s, image, s.listParentUnits(image)}
 }
 
 // mustLeave reports whether the image may keep neither extents nor layers on unit, except for those that it inherits.
@@ -129,8 +129,7 @@ func (s *State) FindCloneToFlatten(file File, unit base.UnitID) (File, bool) {
 	if leaf, found := s.FindLeafClone(file.ID); found {
 		return leaf, true
 	}
-	_, inheritsFromUnit := s.GetLayer(file.Layering.Parent).FindHandle(unit)
-	return file, inheritsFromUnit
+	return file, slices.Contains(s.listParentUnits(file), unit)
 }
 
 // checkNoClonesOnUnit refuses a drain that would have to flatten clones.

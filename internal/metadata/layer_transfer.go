@@ -76,11 +76,12 @@ func (s *State) joinUnit(id base.FileID, unit base.UnitID) error {
 func (s *State) leaveUnusedTargets(relocation Relocation) {
 	image, _ := s.files.Get(relocation.File)
 	transfer, _ := s.layerTransfers.Get(image.ID)
+	parentUnits := s.listParentUnits(image)
 	for _, move := range relocation.Moves {
 		unit := move.Target.Unit
 		_, hasHandle := s.GetLayer(image.Layering.Layer).FindHandle(unit)
 		_, hasStorage := s.usage.Get(image.ID, unit)
-		_, isInherited := s.GetLayer(image.Layering.Parent).FindHandle(unit)
+		isInherited := slices.Contains(parentUnits, unit)
 		if hasHandle && !hasStorage && !isInherited && !slices.Contains(transfer.Leaving, unit) {
 			transfer.Leaving = append(slices.Clip(transfer.Leaving), unit)
 			s.layerTransfers.Set(image.ID, transfer)

@@ -3,6 +3,7 @@ package metadata
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -89,6 +90,17 @@ func (s *State) tileView(view layerView, r base.FileRange, yield func(base.Exten
 		}
 		r.Start = min(extent.Range.End, r.End)
 	}
+}
+
+// hasVisibleExtent reports whether view has an extent on unit. It scans only if the file of a level has storage there.
+func (s *State) hasVisibleExtent(view layerView, unit base.UnitID) (isFound bool) {
+	if slices.ContainsFunc(view.levels, func(level Layer) bool { return slices.Contains(s.usage.Keys(level.File), unit) }) {
+		s.tileView(view, allBlocks, func(extent base.Extent) bool {
+			isFound = extent.State != base.NoneData && extent.Unit == unit
+			return !isFound
+		})
+	}
+	return isFound
 }
 
 // scanCommitted iterates over the committed extents of file that overlap r, inherited ones included, without clipping them.

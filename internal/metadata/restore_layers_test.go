@@ -142,9 +142,10 @@ func newCurrentInput(source *State) ArchiveRestoreInput {
 	return input
 }
 
-func (f *fixture) restoreOldTable(id base.UnitID, rows []base.LayerRow) LayerReport {
+// restoreOldTable restores with rows as the old table of unit 1.
+func (f *fixture) restoreOldTable(rows []base.LayerRow) LayerReport {
 	input := newCurrentInput(f.State)
-	input.Units[id] = ArchivedUnit{Replicas: input.Units[id].Replicas, IsOld: true, LayerRows: rows}
+	input.Units[1] = ArchivedUnit{Replicas: input.Units[1].Replicas, IsOld: true, LayerRows: rows}
 	return f.restoreTables(input)
 }
 
@@ -172,7 +173,7 @@ func TestOldTableSaysNothingAboutAnImageThatHasLeft(t *testing.T) {
 		f.createClone(kept, "later")
 		expected := f.mapExtent(image, 0)
 
-		requireEqual(f, "report", f.restoreOldTable(1, rows), LayerReport{})
+		requireEqual(f, "report", f.restoreOldTable(rows), LayerReport{})
 		requireEqual(f, "extent", f.mapExtent(image, 0), expected)
 		requireEqual(f, "units", f.ListFileAndHandleUnits(f.mustGetFile(image)), []base.UnitID{2})
 		f.requireLayersRemovable()
@@ -190,7 +191,7 @@ func TestMergedLayerOfAnOldTableKeepsTheAncestorsOnOtherUnits(t *testing.T) {
 	mustApply(f, DeleteSnapshot{File: merged})
 	f.runCleanups()
 
-	requireEqual(f, "report", f.restoreOldTable(1, rows), LayerReport{})
+	requireEqual(f, "report", f.restoreOldTable(rows), LayerReport{})
 	requireEqual(f, "inherited extent", f.mapExtent(clone, 0), expected)
 	f.requireLayersRemovable()
 }
@@ -233,7 +234,7 @@ func TestOldTableDetachesNoCloneWhoseTemplateItHas(t *testing.T) {
 				handle, _ := f.GetLayer(id).FindHandle(1)
 				return table.byLayer[id].Handle != handle
 			})
-			if report := f.restoreOldTable(1, slices.Collect(maps.Values(table.byLayer))); hasAllRows {
+			if report := f.restoreOldTable(slices.Collect(maps.Values(table.byLayer))); hasAllRows {
 				requireEqual(f, "damaged paths", len(slices.Concat(report.DetachedPaths, report.RevertedPaths, report.DeletedSnapshotPaths)), 0)
 			}
 			f.requireLayersRemovable()
@@ -257,4 +258,34 @@ func (f *fixture) requireLayersRemovable() {
 		}
 	}
 	requireEqual(f, "layer and extent counts", []int{f.layers.Len(), f.committed.rows.Len()}, []int{0, 0})
+}
+
+// The old disk precedes the snapshot, so the restore leaves the clone's parent without a handle on it.
+func TestCloneKeepsTheUnitOnWhichItsParentHasNoHandle(t *testing.T) {
+	relocate := func(f *fixture, clone base.FileID) { f.moveImage(BeginRelocation{File: clone, Destination: 2}) }
+	abandonRelocation := func(f *fixture, clone base.FileID) {
+		f.leaveUnusedTargets(Relocation{File: clone, Moves: []Move{{Target: base.Extent{Unit: 1}}}})
+		f.finishTransfers()
+	}
+	for name, run := range map[string]func(*fixture, base.FileID){"finished": relocate, "abandoned": abandonRelocation} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2)
+			clone := f.createClone(f.createSnapshot(f.createImageOn("template", 1), "base"), "clone")
+			f.restoreOldTable(nil)
+			f.runCleanupSteps() // It finishes the rollbacks that add the new heads.
+			f.runCleanups()
+			expected := f.mapExtent(clone, 0)
+
+			run(f, clone)
+			requireEqual(f, "inherited extent", f.mapExtent(clone, 0), expected)
+			_, blocksDrain := f.FindCloneToFlatten(f.mustGetFile(clone), 1)
+			requireEqual(f, "clone blocks the drain", blocksDrain, true)
+
+			f.zeroDirtySpace()
+			f.createSnapshot(clone, "own")
+			f.moveImage(BeginRelocation{File: clone, Flattens: true})
+			requireEqual(f, "units after the flattening", f.ListFileAndHandleUnits(f.mustGetFile(clone)), []base.UnitID{2})
+			f.requireLayersRemovable()
+		})
+	}
 }

@@ -1,4 +1,4 @@
-# A relocation erases a clone whose snapshot an old disk lacked (open)
+# A relocation erases a clone whose snapshot an old disk lacked
 
 Found by a model tester.
 
@@ -6,4 +6,8 @@ Found by a model tester.
 
 **Cause.** `dropLayersWithoutRows` keeps the clone's parent layer without a handle on that unit. A relocation takes the units that a clone inherits from the handles of that layer, so it erased the clone's layer on the unit of the template's extents.
 
-**Test.** The script `relocation_after_old_disk_restore_erases_clone`.
+**Fix.** From cluster version 8, `listParentUnits` adds each unit of the clone's head on which the parent sees an extent, or on which an ancestor has a handle. Relocations, their abandonment, flattening and drains use it.
+
+**Cost.** Each batch scans the parent's extents if the clone has a layer on a unit where the parent has none, and a template has storage there.
+
+**Test.** `TestCloneKeepsTheUnitOnWhichItsParentHasNoHandle`, and the script `relocation_after_old_disk_restore_erases_clone`.
