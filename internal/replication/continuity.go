@@ -15,7 +15,7 @@ const commitQueryTicks = 8
 
 // CommitQuery asks for a CommitReport. Earlier releases ignore it.
 type CommitQuery struct {
-	// Nonce changes with each connection that the sender accepts.
+	// Nonce changes with each connection that the sender accepts or dials.
 	Nonce uint64 `json:"nonce"`
 }
 
@@ -27,7 +27,7 @@ type CommitReport struct {
 
 // continuity relates the reports of the other servers to their connections.
 type continuity struct {
-	// connectionCount numbers the accepted connections from 1.
+	// connectionCount numbers the accepted and dialed connections from 1.
 	connectionCount   uint64
 	connectionNumbers map[MemberID]uint64
 	nonce             uint64
@@ -36,7 +36,7 @@ type continuity struct {
 	pendingReports, containedReports map[MemberID]receivedReport
 }
 
-// receivedReport was sent after the first connectionCount connections had been accepted.
+// receivedReport was sent after the first connectionCount connections had been made.
 type receivedReport struct {
 	connectionCount uint64
 	commit          base.Mark
@@ -48,7 +48,7 @@ func newContinuity() continuity {
 	}
 }
 
-// ReportConnected precedes the first message of each connection from peer.
+// ReportConnected precedes the first message of each connection from or to peer.
 func (c *Core) ReportConnected(peer MemberID) {
 	state := &c.continuity
 	state.connectionCount++

@@ -143,6 +143,7 @@ func findRootCause(err error) error {
 func (t *transport) streamMessages(ctx context.Context, message Message, queue chan Message) error {
 	greeting := t.newGreeting(message, 0)
 	return t.withConnection(ctx, message.To, greeting, func(ctx context.Context, writer *bufio.Writer) (err error) {
+		t.receiver.reportConnected(message.To) // Unlike an accepted connection, a dialed one ends in a partition.
 		for {
 			if message.History.ID != greeting.History.ID || !slices.Equal(greeting.Warnings, t.getWarnings()) {
 				greeting = t.newGreeting(message, 0)

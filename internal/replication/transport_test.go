@@ -3,7 +3,9 @@ package replication
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -17,13 +19,16 @@ import (
 
 // messageRecorder is a messageReceiver that accepts one history.
 type messageRecorder struct {
-	history  base.HistoryID
-	messages []Message
+	history        base.HistoryID
+	messages       []Message
+	connectedPeers []MemberID
 }
 
 func (r *messageRecorder) receiveMessage(message Message) { r.messages = append(r.messages, message) }
 
-func (r *messageRecorder) reportConnected(MemberID) {}
+func (r *messageRecorder) reportConnected(peer MemberID) {
+	r.connectedPeers = append(r.connectedPeers, peer)
+}
 
 func (r *messageRecorder) reportDisconnected(MemberID) {}
 
@@ -60,6 +65,30 @@ func TestReplacedConnectionDeliversNothing(t *testing.T) {
 	}
 	if !slices.Equal(nonces, []uint64{1, 3}) {
 		t.Errorf("the connections %v delivered a message, expected 1 and 3", nonces)
+	}
+}
+
+// An accepted connection has no timeout, so only a dialed one shows a partition during which its peer was snapshotted.
+func TestDialedConnectionIsReported(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	sender, recorder := newTestTransport(t)
+	sender.config.ClientTLS = func(string) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }
+	recipient := Member{Name: "server1", RaftAddress: server.Listener.Addr().String()}
+	sender.updatePeers(recipient)
+	queue := make(chan Message)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		select {
+		case queue <- Message{RecoveryRequest: &RecoveryRequest{}}:
+		case <-ctx.Done():
+		}
+	}()
+	_ = sender.streamMessages(ctx, Message{To: recipient.id(), RecoveryRequest: &RecoveryRequest{}}, queue) // It ends with ctx or the connection.
+	if !slices.Equal(recorder.connectedPeers, []MemberID{recipient.id()}) {
+		t.Errorf("the reported peers are %v, expected %v", recorder.connectedPeers, recipient.id())
 	}
 }
 

@@ -49,7 +49,7 @@ Requiring evidence for every epoch would have avoided the announcement, but a lo
 
 ## What remains
 
-- The survivors cannot see a revert whose connections were idle: one side frozen with its clock since before the snapshot. That is exactly the failure of the other machine.
+- The survivors cannot see a revert whose connections were idle: one side frozen with its clock since before the snapshot. It looks like the failure of the other machine, but nobody has proved that no design can tell them apart, so it is a known issue.
 - Removing the silent server, or giving it an empty disk, after another was reverted takes the last copy of the entry. Only the replicas' marks then expose the log.
 - The quorums count the replicas of the leader's log. A lost entry that removed a replica can leave them one short of intersecting. The model has a fixed set.
 - Before cluster version 8 the old rule applies, since older replicas and servers lack both requests.
