@@ -8,6 +8,38 @@ Open bugs are in the [known issues](../README.md#known-issues). This file has wh
 
 Pass `-count=1` to `go test` after a change of these variables.
 
+## Proposed fixes of open bugs
+
+None of these is built.
+
+| Bug | Proposal |
+|---|---|
+| The five block copies that erase their source | They share one cause: a new connection is matched to a QEMU node by inference. Refuse a job-like first write on any connection of an attachment that has, or may have, another node |
+| `resent_write_replaces_write_after_comparison` | Delete `hasOnlyOwnData`, so that such a write fails. Or hold the write layout from the comparison to the write |
+| `revert_and_empty_disk_promote_stale_replica` | Count a server that has rejoined from an empty disk only after the marks of the peer, or of over half of the replicas, were compared |
+| `failover_waits_for_silent_server --five-servers` | With one of five voters silent, each committed entry is on a voter that was not reverted |
+| `version_rise_stalls_idle_guest_without_servers` | Keep the former CHAP secret for keys from before the rise |
+| `attach_of_new_base_fails_two_readers_of_renamed_one` | Taking a connection for a reconnection whenever a recorded node is closed would end the hang, but let a new disk read the old image. It was rejected |
+| `stopped_slot_log_gives_neighbor_enospc` | Bound a store's log and data by 1.25 times its unit's size |
+
+The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.
+
+## Suspected bugs
+
+Model testers saw or read these, and had no time to script them.
+
+- `init` may overwrite a secret that survives only in a machine's bundle.
+- `--accept-data-loss` for one loss also skips the refusal of later data. The scan for labels is skipped once any archive is readable, which can miss a later, grown unit.
+- With `--old-replica`, two random restores did not recognize the disk as old, and named no image. Servers that were lost within 2 s of a restore with `--discard-later-changes` left no readable archive, twice.
+- `unit remove-replica` may ignore the maintenance of the peer. A slot that has lost only its state file may be assigned with its old store. A layered relocation checks for a degraded destination only at its start.
+- A former primary's disk with a higher flush counter may keep `CommonCounter` valid.
+- Removing one hard link of a shared image skips the check of its users. `newFetchCall` applies a size without a check of the replies' order. `resendGuard` copies scattered writes without a bound.
+- A third-party rollback may hide the writes of the second before a key has its stamp slot. A failed `LogInAhead` is repeated only by a request.
+- `image diff` of 0.4.0 hung at cluster version 8, instead of failing.
+- Once in 96 faults, a guest that started 4 ms after its predecessor was killed got a read-only disk. The logs suggest that the predecessor had not exited.
+
+Most new Go tests of the idle users and of the restore were not run on the code before their fixes; their scripts were. No model tester has attacked the healing fixes, `listParentUnits`, the restore without an archive, or the agent's wait for a close at SIGTERM.
+
 ## The wait for the writers
 
 It is on ([decision](decisions/wait-for-writers.md)).
