@@ -53,3 +53,10 @@ At a load average of 200-500, the quiet guest's longest flush beside a slow rebu
 
 Nine scripts still assert a duration of 1.5-15 s, because their bugs were stalls of a bounded length. On that busy machine each stayed below half of its limit.
 Two expected failures had stopped reproducing. Neither bug was fixed: a faster handover, and a faster detection of a dead unit, had changed the order of their steps.
+
+## A slow copy of a disk
+
+`TestOldDiskKeepsTheWritesInItsLayers` failed once, with two runs of CI on one machine. Its fixture pauses a unit to copy its disk. The leader's log shows that the unit left service
+after 1.2 s, and that the next snapshot was refused before it returned. The five tests that go on to use such a unit now wait for a healthy cluster. A pause of 1.6 s did not repeat the failure in three runs on a quieter machine.
+
+That pause did fail `TestRestorePrefersTheNewerOfTwoReplicas`, which copies a primary and so presumably caused a failover. It still needs a copy of under 1.2 s, and has never failed without that injected pause.

@@ -250,7 +250,7 @@ func TestOldDiskShowsNoDataOfAnExtentsPreviousOwner(t *testing.T) {
 	o, kept := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 2}), generateData(1, mebibyte)
 	o.importImage("kept", "unit0", kept)
 	o.importImage("deleted", "unit0", generateData(2, 200*mebibyte))
-	revert := o.copyDisk(o.Units[0])
+	revert := o.copyServingDisk(o.Units[0])
 	o.deleteImage("deleted")
 	o.importImage("later", "unit0", generateData(3, 100*mebibyte))
 	o.eraseNodes(o.Servers...)

@@ -16,7 +16,7 @@ func TestRestoreContinuesFromAnOldDiskOnlyByFlag(t *testing.T) {
 			unit := o.Units[0]
 			o.importImage("vm1", "unit0", data)
 			o.takeBackup()
-			revert := o.copyDisk(unit)
+			revert := o.copyServingDisk(unit)
 			o.importImage("vm2", "unit0", generateData(2, mebibyte))
 			o.RunCLI("host", "add", "linux", "--address", "127.0.0.9")
 			o.RunCLI("host", "remove", "linux") // That extends the reuse log.
@@ -57,7 +57,7 @@ func newForkedUnit(t *testing.T) forkedUnit {
 	f.importImage("vm1", "unit0", f.data)
 	f.importImage("deleted", "unit0", generateData(2, mebibyte))
 	f.RunCLI("backup", f.getBackupPath()+".earlier")
-	revert := f.copyDisk(f.Units[0])
+	revert := f.copyServingDisk(f.Units[0])
 	f.deleteImage("deleted")
 	f.importImage("later", "unit0", generateData(3, mebibyte))
 	for _, name := range []string{"first", "second", "third"} { // Each extends the reuse log.

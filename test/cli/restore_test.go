@@ -45,6 +45,13 @@ func (o operator) copyDisk(node *localcluster.Node) (revert func()) {
 	}
 }
 
+// copyServingDisk is copyDisk for a unit of a healthy cluster, which leaves service for a moment if the copy takes over 1.2 s.
+func (o operator) copyServingDisk(unit *localcluster.Node) (revert func()) {
+	revert = o.copyDisk(unit)
+	o.RequireHealthy()
+	return revert
+}
+
 func (o operator) newRestoreCommand(flags ...string) []string {
 	if o.isBackupBeforeArchive() {
 		flags = append(flags, "--discard-later-changes")

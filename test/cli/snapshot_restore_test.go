@@ -419,7 +419,7 @@ func TestOldDiskKeepsTheWritesInItsLayers(t *testing.T) {
 	extents := state.MapExtents(file, base.FileRange{End: layeredImageSize}, 0)
 	oldRange := extents[slices.IndexFunc(extents, func(extent base.Extent) bool { return extent.Unit == unit.ID })].Range
 	oldStriped, oldImage := slices.Clone(o.contents["striped"]), slices.Clone(o.contents["vm1"])
-	revert := o.copyDisk(o.Units[0])
+	revert := o.copyServingDisk(o.Units[0])
 	for _, name := range []string{"striped@c", "striped@d", "vm1@b", "vm1@c"} {
 		o.addSnapshot(name)
 	}
@@ -498,7 +498,7 @@ func TestOldDiskLosesTheLayersOfImagesThatHaveLeft(t *testing.T) {
 		o.addClone("template@a", name)
 	}
 	o.addSnapshot("flattened@a")
-	revert := o.copyDisk(o.Units[0])
+	revert := o.copyServingDisk(o.Units[0])
 	o.deleteSnapshots("moved@a", "template@a", "template@b")
 	o.waitForCleanups()
 	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
