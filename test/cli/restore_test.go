@@ -52,6 +52,15 @@ func (o operator) copyServingDisk(unit *localcluster.Node) (revert func()) {
 	return revert
 }
 
+// copyDiskAndOverwrite is copyDisk for a replica of a pair, followed by an overwrite of image that both replicas have saved.
+// A copy that takes over 1.2 s ends the pair's epoch. The overwrite completes only after that, so the wait follows it.
+func (o operator) copyDiskAndOverwrite(replica *localcluster.Node, image string, data []byte) (revert func()) {
+	revert = o.copyDisk(replica)
+	o.overwriteImage(image, data, 2)
+	o.RequireHealthy()
+	return revert
+}
+
 func (o operator) newRestoreCommand(flags ...string) []string {
 	if o.isBackupBeforeArchive() {
 		flags = append(flags, "--discard-later-changes")
@@ -88,8 +97,7 @@ func TestRestorePrefersTheNewerOfTwoReplicas(t *testing.T) {
 	o.importImage("vm1", "unit0", data)
 	o.takeBackup()
 	primary, secondary := o.getReplicas()
-	revert := o.copyDisk(primary)
-	o.overwriteImage("vm1", data, 2)
+	revert := o.copyDiskAndOverwrite(primary, "vm1", data)
 	o.eraseNodes(o.Servers[0])
 	revert()
 	require.NoError(t, errors.Join(primary.ClearRuntimeDirectory(), primary.Start()))
@@ -199,8 +207,7 @@ func TestRemoveReplicaKeepsTheOnlyCurrentCopy(t *testing.T) {
 	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1, UnitReplicaCount: 2}), generateData(1, mebibyte)
 	o.importImage("vm1", "unit0", data)
 	primary, secondary := o.getReplicas()
-	revert := o.copyDisk(secondary)
-	o.overwriteImage("vm1", data, 2)
+	revert := o.copyDiskAndOverwrite(secondary, "vm1", data)
 	require.NoError(t, o.Servers[0].Pause()) // The in-sync set cannot shrink meanwhile.
 	primary.Kill()
 	revert()
