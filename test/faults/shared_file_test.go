@@ -33,11 +33,13 @@ func getRegisterOffset(register int) int64 {
 // registerHistory checks 8-byte registers that any host may write. Time is a
 // counter, and a write stores the time of its own start.
 type registerHistory struct {
-	mutex  sync.Mutex
-	now    uint64
-	writes map[uint64]registerWrite // By start time.
+	isShared bool
+	mutex    sync.Mutex
+	now      uint64
+	writes   map[uint64]registerWrite // By start time.
 	// lastSavedStart is the latest start time of any saved write to each register.
-	lastSavedStart [registerCount]uint64
+	lastSavedStart   [registerCount]uint64
+	interruptedCount int
 }
 
 type registerWrite struct {
@@ -58,12 +60,18 @@ func (h *registerHistory) saveRegister(ctx context.Context, file *client.File, r
 	_, err := file.Execute(ctx, client.Request{
 		Operation: client.OperationWrite, Offset: getRegisterOffset(register), Data: binary.BigEndian.AppendUint64(nil, startTime),
 	})
+	// A fence can interrupt a write to a shared file (docs/client.md#failures). The write must never land later.
+	isInterrupted := h.isShared && errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {
 		err = file.Sync(ctx)
 	}
 	h.advance(func() {
 		if h.writes[startTime] = (registerWrite{register, h.now}); err == nil {
 			h.lastSavedStart[register] = max(h.lastSavedStart[register], startTime)
+		}
+		if isInterrupted {
+			h.interruptedCount++
+			err = nil
 		}
 	})
 	return err
@@ -87,21 +95,15 @@ func (h *registerHistory) checkRegister(ctx context.Context, file *client.File, 
 }
 
 func (h *registerHistory) useRegisters(ctx context.Context, host *client.Client, options client.OpenOptions, random *rand.Rand, endTime time.Time) error {
-	for time.Now().Before(endTime) {
-		file, err := host.Open(ctx, sharedFileName, options)
-		for ; err == nil && time.Now().Before(endTime); time.Sleep(time.Millisecond) {
-			if register := random.IntN(registerCount); !options.ReadOnly && random.IntN(3) == 0 {
-				err = h.saveRegister(ctx, file, register)
-			} else {
-				err = h.checkRegister(ctx, file, register)
-			}
+	file, err := host.Open(ctx, sharedFileName, options)
+	for ; err == nil && time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+		if register := random.IntN(registerCount); !options.ReadOnly && random.IntN(3) == 0 {
+			err = h.saveRegister(ctx, file, register)
+		} else {
+			err = h.checkRegister(ctx, file, register)
 		}
-		if !errors.Is(err, client.ErrDataLost) {
-			return err
-		}
-		_ = file.Close(ctx) // It repeats the error of a handle that was fenced with an unsynced write.
 	}
-	return nil
+	return err
 }
 
 func TestHostsShareAFileUnderFaults(t *testing.T) { runRegisterWorkload(t, true) }
@@ -114,7 +116,7 @@ func runRegisterWorkload(t *testing.T, isShared bool) {
 	t.Parallel()
 	const hostCount, imageWriterIndex, duration = 3, 1, 14 * time.Second
 	s := startScenario(t, "", 2, 10*time.Second)
-	h := registerHistory{writes: map[uint64]registerWrite{}}
+	h := registerHistory{isShared: isShared, writes: map[uint64]registerWrite{}}
 	var hosts []*client.Client
 	serverGates := make([]netfault.Gate, hostCount)
 	for index := range serverGates {
@@ -147,6 +149,6 @@ func runRegisterWorkload(t *testing.T, isShared bool) {
 		group.Go(func() error { return s.injector.RunEvent(ctx, event, endTime) })
 	}
 	s.requireSuccess(group.Wait())
-	t.Logf("checked %d reads against %d writes", h.now/2-uint64(len(h.writes)), len(h.writes))
+	t.Logf("checked %d reads against %d writes, %d of them interrupted", h.now/2-uint64(len(h.writes)), len(h.writes), h.interruptedCount)
 	s.requirePromisesKept()
 }
