@@ -53,6 +53,7 @@ type attachment struct {
 	isUnflushed   atomic.Bool // That of client.Activity.
 	isClosed      atomic.Bool // The last connection has ended with NBD_CMD_DISC.
 	readOrder     blockjob.ReadOrder
+	nodes         nodeSet
 	pending       pendingRequests
 	throttle      throttle.Throttle
 	limitRequests chan struct{}
@@ -80,6 +81,8 @@ type attachment struct {
 	record        attachmentRecord
 	stopWatching  context.CancelFunc // Nil until the first open has succeeded.
 	hasPeerExited bool
+	// handshakeRetryDeadline is zero unless checkReconnectionLocked awaits the repetition of a handshake.
+	handshakeRetryDeadline time.Time
 }
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
@@ -88,6 +91,10 @@ func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint
 	a.fileClosed = make(chan struct{})
 	a.access.Store(uint32(record.Access))
 	a.connections.Store(new([]*connection))
+	a.nodes.records, a.nodes.key = table.records.nodes, a.key
+	if record.ImageID != 0 && a.key.Protocol == ProtocolNBD {
+		a.nodes.load()
+	}
 	if record.IsEnding {
 		a.phase = phaseEnding
 	}
@@ -160,8 +167,11 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
 		err = fmt.Errorf("socket %s is detached", socket.Path)
-	case socket != nil && socket.imageID != a.imageID && a.isNewDiskLocked(request.connection):
-		err = socket.checkImage(a.imageID)
+	case socket != nil && socket.imageID != a.imageID:
+		err = a.checkReconnectionLocked(request.connection)
+	}
+	switch {
+	case err != nil:
 	case a.record.ImageID == 0:
 		err = a.openFirstLocked(request)
 	case a.file.Load() == nil:
@@ -171,16 +181,12 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 		err = a.saveUnpluggedLocked(false)
 	}
 	if err != nil {
+		a.nodes.restartRetryTimeouts()
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
 		return err
 	}
 	a.addNodeLocked(request.connection)
 	return nil
-}
-
-// isNewDiskLocked is false if c may be the reconnection of a disk that has the image of a.
-func (a *attachment) isNewDiskLocked(c *connection) bool {
-	return a.record.ImageID == 0 || a.record.IsUnplugged || !c.isAdopted && a.disk == nil && a.hasOtherNode(c)
 }
 
 // openFirstLocked records the attachment both before the servers know it and before the client does.
@@ -315,13 +321,14 @@ func (a *attachment) watchPeer(ctx context.Context) {
 func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	remaining := nodePresent
 	if isOrderly {
-		a.removeNodeLocked(removed)
+		remaining = a.removeNodeLocked(removed)
 	}
-	otherNodes, _ := a.listNodes()
-	isClosed := isOrderly && len(otherNodes) == 0
+	isClosed := remaining != nodePresent
 	a.isClosed.Store(isClosed && len(a.listConnections()) == 1)
-	a.removeConnectionLocked(removed, isClosed && !a.isBarred.Load())
+	mayWriteLater := remaining == nodeUnidentified && !a.record.IsReadOnly
+	a.removeConnectionLocked(removed, isClosed && !mayWriteLater && !a.isBarred.Load())
 	if removed.socket != nil {
 		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
 	}

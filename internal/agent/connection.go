@@ -45,8 +45,8 @@ type connection struct {
 	// guard is nil unless the connection has one. heldGuard is its state under the previous agent.
 	guard     *mirrorGuard
 	heldGuard guardProgress
-	// node is zero unless this is an NBD connection of a system QEMU. It is constant once the export is open.
-	node qemuNode
+	// nodeSocket is qemuNode.Socket for an NBD connection of a system QEMU. It is constant once the export is open.
+	nodeSocket unixSocketID
 }
 
 // admitConnection checks the peer of conn against socket, which may be nil, and the limits.
@@ -151,7 +151,7 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 		return nil, err
 	}
 	if err := c.identifyNode(); err != nil {
-		c.server.logger.Warn("cannot identify the socket of a QEMU, so its disk will be unknown until it reconnects after a crash", "pid", c.peer.PID, "error", err)
+		c.server.logger.Warn("cannot identify the socket of a QEMU, so a reconnection of its disk will count as a second node", "pid", c.peer.PID, "error", err)
 	}
 	options := newOpenOptions(c.peer, key.Tag)
 	options.RequireConsistentReads = !options.ReadOnly && !options.Guest && !options.Incoming

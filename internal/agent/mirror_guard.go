@@ -27,6 +27,7 @@ const (
 
 var (
 	errSecondConnection = errors.New("the same QEMU has another connection to the image")
+	errUnidentifiedNode = errors.New("the same QEMU may have another connection to the image, from before an upgrade or in another network namespace")
 	errNoSourceEnd      = errors.New("the migration's source has not closed the image; end it promptly after a migration, and not with SIGKILL")
 )
 
@@ -45,6 +46,9 @@ const (
 type mirrorGuard struct {
 	nbdDevice
 	ctx context.Context // Ends with the agent.
+	// isFirstNode means that the QEMU had no other node of the image at the open.
+	// mayContinueJob means that it had a suspect one, whose job may have read its source already.
+	hasWatch, isFirstNode, mayContinueJob bool
 
 	mutex sync.Mutex
 	state atomic.Int32 // A guardState. It changes under mutex.
@@ -77,23 +81,26 @@ func (a *attachment) startWatchLocked(g guest.Guest) error {
 	return a.table.records.watches.save(watchRecord{a.key, blockjob.Watch{AtOpen: sources, IsStreamLive: isStreamLive, IsShared: !file.IsDestination()}})
 }
 
-// newMirrorGuard returns device itself unless a block job could read its image through another user.
+// newMirrorGuard returns device itself unless a block job could write it.
 func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 	c, g := device.connection, &mirrorGuard{nbdDevice: device, ctx: ctx}
 	var err error
 	g.watch, err = c.opened.table.records.watches.load(c.opened.key.getStoreKey())
-	hasWatch := !errors.Is(err, fs.ErrNotExist)
-	if hasWatch && err != nil {
+	if g.hasWatch = !errors.Is(err, fs.ErrNotExist); g.hasWatch && err != nil {
 		return nil, err
 	}
-	if c.isAdopted { // The order in which connections resume does not tell which came second.
+	switch {
+	case c.isAdopted: // The source may resume later.
 		g.setState(c.heldGuard.State)
 		g.passedCount.Store(c.heldGuard.PassedCount)
-	} else if !hasWatch && (!c.peer.isSystemQEMU || c.node.IsUnguarded || !g.hasSecondConnection()) {
+		g.isFirstNode, g.mayContinueJob = c.heldGuard.IsFirstNode, c.heldGuard.MayContinueJob || c.opened.nodes.summarizeOthers(nil).hasSuspect
+	case !g.hasWatch && (!c.peer.isSystemQEMU || device.properties.IsReadOnly):
 		g.setState(guardPassed)
+	default:
+		others, _ := c.opened.summarizeOtherNodes(c)
+		g.isFirstNode, g.mayContinueJob = others.state == nodeAbsent, others.hasSuspect
 	}
 	if g.getState() == guardPassed {
-		c.opened.recordUnguardedNode(c)
 		return device, nil
 	}
 	c.guard = g
@@ -102,8 +109,10 @@ func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 
 // guardProgress is what the next agent needs to continue the guard of a connection.
 type guardProgress struct {
-	State       guardState `json:"state"`
-	PassedCount int64      `json:"passed_count"`
+	State          guardState `json:"state"`
+	PassedCount    int64      `json:"passed_count"`
+	IsFirstNode    bool       `json:"is_first_node,omitempty"`
+	MayContinueJob bool       `json:"may_continue_job,omitempty"`
 }
 
 // getGuardProgress reports held requests as not inspected, since the next agent gets them again.
@@ -111,17 +120,37 @@ func (c *connection) getGuardProgress() guardProgress {
 	if c.guard == nil {
 		return guardProgress{State: guardPassed}
 	}
-	progress := guardProgress{c.guard.getState(), c.guard.passedCount.Load()}
+	progress := guardProgress{c.guard.getState(), c.guard.passedCount.Load(), c.guard.isFirstNode, c.guard.mayContinueJob}
 	if progress.State == guardInspecting {
 		progress.State = guardArmed
 	}
 	return progress
 }
 
-func (g *mirrorGuard) hasSecondConnection() bool {
-	return slices.ContainsFunc(g.attachment.listPeerAttachments(), func(other *attachment) bool {
-		return other.imageID == g.attachment.imageID && other.hasOtherNode(g.connection)
-	})
+// checkOtherNodes fails if a job of the same QEMU could have sent modifications with the given risk.
+// A job erases before it uses its source, which may thus be disconnected, but copies only what it has read.
+func (g *mirrorGuard) checkOtherNodes(risk blockjob.Risk) error {
+	if risk < blockjob.RiskCopy || risk == blockjob.RiskCopy && g.isFirstNode {
+		return nil
+	}
+	for g.ctx.Err() == nil && g.connection.canReceiveReplies() {
+		switch others, isConnected := g.attachment.summarizeOtherNodes(g.connection); {
+		case others.state == nodeAbsent, risk == blockjob.RiskCopy && !isConnected && !g.mayContinueJob:
+			return nil
+		case others.state == nodePresent:
+			return errSecondConnection
+		case others.state == nodeUnidentified:
+			return errUnidentifiedNode
+		}
+		wait.Sleep(g.ctx, sourcePollInterval)
+	}
+	return nil // The requests are not submitted.
+}
+
+// isOnlyUser reports whether no job can have a source on the image.
+func (g *mirrorGuard) isOnlyUser() bool {
+	others, _ := g.attachment.summarizeOtherNodes(g.connection)
+	return !g.hasWatch && others.state == nodeAbsent
 }
 
 func (g *mirrorGuard) getState() guardState { return guardState(g.state.Load()) }
@@ -135,12 +164,15 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.getState() == guardArmed && slices.ContainsFunc(requests, isModifying) && g.isOnlyUser() {
+		g.pass()
+	}
 	var admitted []*block.Request
 	for _, request := range requests {
 		switch state := g.getState(); {
 		case state == guardRefused && isModifying(request):
 			request.Completer.Complete(syscall.EPERM)
-		case state < guardPassed && (isModifying(request) || blockjob.IsActivation(request)):
+		case state < guardPassed && (isModifying(request) || g.hasWatch && blockjob.IsActivation(request)):
 			g.held = append(g.held, request)
 		default:
 			admitted = append(admitted, request)
@@ -163,7 +195,10 @@ func (g *mirrorGuard) inspectHeldRequests() {
 		inspected, refusal = inspected[:1], g.recordActivation()
 	} else {
 		inspector := blockjob.NewInspector(g.readImage)
-		refusal = g.checkSources(inspector.Classify(inspected), inspector.IsQCOW2())
+		risk := inspector.Classify(inspected)
+		if refusal = g.checkSources(risk, inspector.IsQCOW2()); refusal == nil {
+			refusal = g.checkOtherNodes(risk)
+		}
 		passedCount += int64(len(inspected))
 		isPassed = passedCount >= int64(inspector.GetWindowSize())
 	}
@@ -173,8 +208,6 @@ func (g *mirrorGuard) inspectHeldRequests() {
 	g.passedCount.Store(passedCount)
 	if refusal != nil {
 		g.recordRefusal(refusal)
-	} else if isPassed {
-		go g.attachment.recordUnguardedNode(g.connection) // The held requests may be part of a migration's downtime.
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -184,7 +217,7 @@ func (g *mirrorGuard) inspectHeldRequests() {
 		g.setState(guardRefused)
 	case isPassed:
 		g.nbdDevice.Submit(g.held)
-		g.setState(guardPassed)
+		g.pass()
 		g.attachment.logFailure("cannot remove the record of a source", g.attachment.table.records.watches.remove(g.attachment.key.getStoreKey()))
 	default:
 		g.nbdDevice.Submit(inspected)
@@ -195,6 +228,11 @@ func (g *mirrorGuard) inspectHeldRequests() {
 		g.setState(guardArmed)
 	}
 	g.held = nil
+}
+
+func (g *mirrorGuard) pass() {
+	g.setState(guardPassed)
+	g.attachment.logFailure(nodeRecordFailure, g.attachment.nodes.recordWriter(g.connection.nodeSocket))
 }
 
 // readImage returns nil for a range that cannot be read, which a job could not have copied either.
@@ -231,9 +269,6 @@ func (g *mirrorGuard) recordActivation() (err error) {
 // job request in flight, while one that is killed may have. For qcow2 it asks again
 // once no source can write, because one that allocates a cluster meanwhile outdates the destination's tables.
 func (g *mirrorGuard) checkSources(risk blockjob.Risk, isQCOW2 bool) error {
-	if risk >= blockjob.RiskCopy && g.hasSecondConnection() {
-		return errSecondConnection
-	}
 	mustTake := isQCOW2 && g.passedCount.Load() == 0
 	if !mustTake && (risk == blockjob.RiskNone || risk != blockjob.RiskErasure && g.passedCount.Load() > 0) {
 		return nil

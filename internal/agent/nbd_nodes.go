@@ -3,99 +3,88 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
-	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// QEMU reconnects an NBD node only at its next request, and keeps the node's old socket until then, or until it deletes
-// the node. So that socket proves that a node exists beside the open connections, also to the next agent.
-
-// qemuNode is a connection of a system QEMU that has not ended with NBD_CMD_DISC.
-type qemuNode struct {
-	Socket unixSocketID `json:"socket"` // The client's end.
-	// IsUnguarded means that the node is known not to be the target of a block job.
-	IsUnguarded bool `json:"is_unguarded,omitempty"`
-}
-
-type nodeRecord struct {
-	attachmentKey
-	Nodes []qemuNode `json:"nodes"`
-}
-
-// listNodes returns the recorded nodes, by whether the client still has their sockets.
-func (a *attachment) listNodes() (existing, closed []qemuNode) {
-	record, _ := a.table.records.nodes.load(a.key.getStoreKey()) // It is missing unless a system QEMU has connected.
-	for _, node := range record.Nodes {
-		if node.Socket.exists() {
-			existing = append(existing, node)
-		} else {
-			closed = append(closed, node)
-		}
-	}
-	return existing, closed
-}
+const nodeRecordFailure = "cannot record the NBD nodes of a QEMU"
 
 // identifyNode precedes the addition of c to an attachment.
 func (c *connection) identifyNode() (err error) {
 	if !c.peer.isSystemQEMU {
 		return nil
 	}
-	controlError := c.conn.Control(func(descriptor uintptr) { c.node.Socket, err = identifyPeerSocket(int(descriptor)) })
+	controlError := c.conn.Control(func(descriptor uintptr) {
+		if c.nodeSocket, err = identifyPeerSocket(int(descriptor)); err != nil {
+			cookie, _ := unix.GetsockoptUint64(int(descriptor), unix.SOL_SOCKET, unix.SO_COOKIE) // Every socket has one.
+			c.nodeSocket = unixSocketID{Cookie: cookie}
+		}
+	})
 	return cmp.Or(controlError, err)
 }
 
-// addNodeLocked follows the addition of c. QEMU flushes a writable node before it deletes
-// that, which ends with NBD_CMD_DISC. So c is the reconnection of one whose socket is closed.
+// summarizeOtherNodes describes the nodes of the process of a on its image, on any socket, apart from that of c.
+func (a *attachment) summarizeOtherNodes(c *connection) (summary nodeSummary, isConnected bool) {
+	for _, other := range a.listPeerAttachments() {
+		if other.imageID == a.imageID {
+			summary, isConnected = summary.merge(other.nodes.summarizeOthers(&c.nodeSocket)), isConnected || other.hasOtherOpenConnection(c)
+		}
+	}
+	if isConnected {
+		summary.state = nodePresent
+	}
+	return summary, isConnected
+}
+
+// addNodeLocked follows the addition of c.
 func (a *attachment) addNodeLocked(c *connection) {
 	if !c.peer.isSystemQEMU || a.disk != nil {
 		return
 	}
-	_, closed := a.listNodes()
-	c.node.IsUnguarded = !c.isAdopted && len(closed) > 0 && !slices.ContainsFunc(closed, func(node qemuNode) bool { return !node.IsUnguarded })
-	if a.hasOtherNode(c) {
+	if a.hasOtherOpenConnection(c) || a.nodes.summarizeOthers(&c.nodeSocket).state == nodePresent {
 		a.recordHotPlug()
 	}
-	a.replaceNodeLocked(c, c.node)
+	others, _ := a.summarizeOtherNodes(c)
+	a.logFailure(nodeRecordFailure, a.nodes.add(qemuNode{Socket: c.nodeSocket, IsSuspect: others.state == nodePresent && !a.record.IsReadOnly}))
 }
 
-// removeNodeLocked follows NBD_CMD_DISC.
-func (a *attachment) removeNodeLocked(c *connection) {
-	if c.peer.isSystemQEMU {
-		a.recordHotPlug()
-		a.replaceNodeLocked(c)
+// removeNodeLocked follows NBD_CMD_DISC, and returns what remains.
+func (a *attachment) removeNodeLocked(c *connection) nodeState {
+	if !c.peer.isSystemQEMU {
+		return nodeAbsent
 	}
+	a.recordHotPlug()
+	a.logFailure(nodeRecordFailure, a.nodes.remove(c.nodeSocket))
+	return a.nodes.summarizeOthers(nil).state
 }
 
-// recordUnguardedNode spares the reconnections of c a guard.
-func (a *attachment) recordUnguardedNode(c *connection) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if slices.Contains(a.listConnections(), c) {
-		a.replaceNodeLocked(c, qemuNode{c.node.Socket, true})
+// checkReconnectionLocked fails if c, whose socket has another image than a, is a new disk.
+func (a *attachment) checkReconnectionLocked(c *connection) error {
+	refusal := c.socket.checkImage(a.imageID)
+	switch {
+	case a.record.ImageID == 0 || a.record.IsUnplugged:
+		return refusal
+	case c.isAdopted || a.disk != nil, !c.peer.isSystemQEMU && !a.hasOtherOpenConnection(c):
+		return nil
+	case !c.peer.isSystemQEMU || !a.nodes.summarizeOthers(nil).mayReconnect:
+		return refusal
+	case time.Now().Before(a.handshakeRetryDeadline):
+		a.handshakeRetryDeadline = time.Time{}
+		return nil
 	}
-}
-
-// replaceNodeLocked also forgets the nodes whose sockets are closed.
-func (a *attachment) replaceNodeLocked(c *connection, replacements ...qemuNode) {
-	if c.node.Socket == (unixSocketID{}) {
-		return
-	}
-	nodes, _ := a.listNodes()
-	nodes = append(slices.DeleteFunc(nodes, func(node qemuNode) bool { return node.Socket == c.node.Socket }), replacements...)
-	a.logFailure("cannot record the NBD nodes of a QEMU", a.table.records.nodes.save(nodeRecord{a.key, nodes}))
-}
-
-// hasOtherNode reports whether the client has a node other than that of c, connected or not.
-func (a *attachment) hasOtherNode(c *connection) bool {
-	nodes, _ := a.listNodes()
-	return a.hasOtherOpenConnection(c) || slices.ContainsFunc(nodes, func(node qemuNode) bool { return node.Socket != c.node.Socket })
+	// QEMU repeats the refused handshake of a reconnection, and fails the open of a new node.
+	a.handshakeRetryDeadline = time.Now().Add(nodeRetryTimeout)
+	return fmt.Errorf("%w, and use the path that it prints for a new disk; do not repeat this open", refusal)
 }
 
 // recordUnpluggedNodes keeps a new disk from resuming a, if QEMU has deleted all its nodes while they were disconnected.
 func (a *attachment) recordUnpluggedNodes() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if existing, closed := a.listNodes(); a.phase == phaseActive && len(existing) == 0 && len(closed) > 0 {
+	if a.phase == phaseActive && a.nodes.summarizeOthers(nil).state == nodeRetrying {
 		a.logFailure("cannot update an attachment record", a.saveUnpluggedLocked(true))
 	}
 }

@@ -58,10 +58,10 @@ func identifyPeerSocket(descriptor int) (unixSocketID, error) {
 	return unixSocketID{reply.Inode, uint64(reply.Cookie[1])<<32 | uint64(reply.Cookie[0])}, err
 }
 
-// exists reports whether a process still has a descriptor of the socket.
+// exists is false once the kernel reports that no process has a descriptor of the socket.
 func (id unixSocketID) exists() bool {
 	_, err := queryUnixSocket(id)
-	return err == nil
+	return !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ESTALE)
 }
 
 func queryUnixSocket(id unixSocketID) (reply unixDiagReply, err error) {
