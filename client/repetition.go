@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -152,18 +153,16 @@ func (n *inode) getModifiedRanges() *extentio.Map {
 func (n *inode) resolveRepetition(request *Request) error {
 	start, progress := base.FileOffset(request.Offset), request.Progress
 	submitted := request.getSubmittedRange()
-	if isOwn, err := n.hasOnlyOwnData(request); retry.IsTransient(err) {
-		return err
-	} else if isOwn { // It continues as a new request.
-		progress.releasedLength.Store(0)
-		progress.startedLength.Store(0)
-		return nil
-	}
 	released := submitted.Intersect(base.NewRange(start, uint64(progress.releasedLength.Load())))
 	started := submitted.Intersect(base.NewRange(start, uint64(progress.startedLength.Load())))
-	err := n.compareRange(request, released)
-	if claimed := (base.FileRange{Start: start + base.FileOffset(released.Length()), End: started.End}); err == nil && !claimed.IsEmpty() {
-		err = n.writeUnderClaim(request, claimed)
+	isOwn, err := n.hasOnlyOwnData(request)
+	if isOwn {
+		started, err = submitted, n.replaceOwnData(request)
+	} else if !retry.IsTransient(err) {
+		err = n.compareRange(request, released)
+		if claimed := (base.FileRange{Start: start + base.FileOffset(released.Length()), End: started.End}); err == nil && !claimed.IsEmpty() {
+			err = n.writeUnderClaim(request, claimed)
+		}
 	}
 	if retry.IsTransient(err) || errors.Is(err, ErrOutcomeUnknown) {
 		return err
@@ -208,6 +207,31 @@ func (n *inode) hasOnlyOwnData(request *Request) (bool, error) {
 		}
 	}
 	return len(intact) > 0, nil
+}
+
+// replaceOwnData applies all of request, under a write layout that excludes other writers from the comparison to the write.
+func (n *inode) replaceOwnData(request *Request) error {
+	submitted := request.getSubmittedRange()
+	blocks := extentio.AlignOutward(submitted, base.BlockSize)
+	if err := n.returnAllLayouts(); err != nil { // The cache then has only what the loop fetches.
+		return err
+	}
+	for gap, hasGap := blocks, true; hasGap; gap, hasGap = n.cache.Extents.FindGap(blocks) {
+		if err := n.fetchLayout(request.file, nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: gap}); err != nil {
+			return err
+		}
+	}
+	defer n.forgetLayout(blocks) // The server changes these extents.
+	if isOwn, err := n.hasOnlyOwnData(request); !isOwn {
+		return cmp.Or(err, errUnsafeRepetition)
+	}
+	// Until the step ends, a crash turns the layout into a claim of this process.
+	progress, length := request.Progress, int64(submitted.Length())
+	progress.processIndex.Store(n.client.processIndex)
+	progress.releasedLength.Store(0)
+	progress.startedLength.Store(length)
+	defer progress.releasedLength.Store(length)
+	return n.writeUnderKey(request, submitted)
 }
 
 // compareRange fails unless fileRange already has the contents that request would give it.
@@ -260,9 +284,14 @@ func (n *inode) writeUnderClaim(request *Request, fileRange base.FileRange) erro
 		return err
 	}
 	n.unnamedGrant = &unnamedGrant{request.file, blocks.Start}
-	options := nfsclient.MutationOptions{Key: e.Key}
+	return n.writeUnderKey(request, fileRange)
+}
+
+// writeUnderKey applies fileRange of request through the server, unless a fence has revoked this host's layouts.
+func (n *inode) writeUnderKey(request *Request, fileRange base.FileRange) error {
+	options := nfsclient.MutationOptions{Key: n.epoch.Key}
 	if request.isZeroing() {
-		return e.Server.WriteZeroes(c.lifetime, n.id, request.file.stateID, fileRange, options)
+		return n.epoch.Server.WriteZeroes(n.client.lifetime, n.id, request.file.stateID, fileRange, options)
 	}
 	var writes []nfsclient.Write
 	for offset := fileRange.Start; offset < fileRange.End; offset += nfs.MaxIOSize {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -152,4 +153,69 @@ func TestCopyOfARetentionDirectoryIsAnotherWriter(t *testing.T) {
 	original.reconnect()
 	require.ErrorIs(t, file.Sync(newContext(t)), client.ErrOwnershipLost)
 	original.openReadOnly(file.Name()).requireData(0, secondData)
+}
+
+// steppedConn runs beforeWrite before each message, and signals each arrival.
+type steppedConn struct {
+	net.Conn
+	beforeWrite func()
+	arrivals    chan struct{}
+}
+
+func (c steppedConn) Write(data []byte) (int, error) {
+	c.beforeWrite()
+	return c.Conn.Write(data)
+}
+
+func (c steppedConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	select {
+	case c.arrivals <- struct{}{}:
+	default:
+	}
+	return count, err
+}
+
+// Another host writes before each message of the repetition in turn. The message waits for that write, or for its recall.
+func TestRepetitionOverOwnDataReplacesNoConcurrentWrite(t *testing.T) {
+	const maxMessageCount = 8
+	cluster := startOneUnit(t)
+	for messageIndex := range int64(maxMessageCount) {
+		s := startRepetitionScenario(t, cluster)
+		require.NoError(t, s.file.start(s.request)())
+		s.file.write(blockSize, make([]byte, blockSize))
+		s.request.OwnMutations = []client.Mutation{{Offset: blockSize, Length: blockSize, IsZeroing: true}}
+
+		var remainingCount atomic.Int64
+		arrivals, written := make(chan struct{}), make(chan struct{})
+		var writeError error
+		writeOther := sync.OnceFunc(func() {
+			go func() {
+				defer close(written)
+				writeError = s.other.tryWrite(blockSize, thirdData)
+			}()
+			select {
+			case <-written:
+			case <-arrivals:
+			}
+		})
+		s.host.crash()
+		s.host.config.DialServer = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := s.host.dial(ctx, network, address)
+			return steppedConn{conn, func() {
+				if remainingCount.Add(-1) == 0 {
+					writeOther()
+				}
+			}, arrivals}, err
+		}
+		s.restartHost()
+		remainingCount.Store(messageIndex + 1)
+		if err := s.file.start(s.request)(); err != nil {
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		}
+		go writeOther()
+		<-written
+		require.NoError(t, writeError)
+		s.other.requireData(blockSize, thirdData)
+	}
 }
