@@ -14,12 +14,9 @@ None of these is built.
 
 | Bug | Proposal |
 |---|---|
-| The five block copies that erase their source | They share one cause: a new connection is matched to a QEMU node by inference. Refuse a job-like first write on any connection of an attachment that has, or may have, another node |
-| `resent_write_replaces_write_after_comparison` | Delete `hasOnlyOwnData`, so that such a write fails. Or hold the write layout from the comparison to the write |
 | `revert_and_empty_disk_promote_stale_replica` | Count a server that has rejoined from an empty disk only after the marks of the peer, or of over half of the replicas, were compared |
 | `failover_waits_for_silent_server --five-servers` | With one of five voters silent, each committed entry is on a voter that was not reverted |
 | `version_rise_stalls_idle_guest_without_servers` | Keep the former CHAP secret for keys from before the rise |
-| `attach_of_new_base_fails_two_readers_of_renamed_one` | Taking a connection for a reconnection whenever a recorded node is closed would end the hang, but let a new disk read the old image. It was rejected |
 | `stopped_slot_log_gives_neighbor_enospc` | Bound a store's log and data by 1.25 times its unit's size |
 
 The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.

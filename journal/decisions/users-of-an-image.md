@@ -32,4 +32,28 @@ QEMU reconnects an NBD node only at its next request, and nothing in the protoco
 
 The agent records the inode and the cookie of the client's end, from `unix_diag`, which needs no privilege. `/proc/PID/fd` would need that of a debugger.
 
-Two cases remain. A QEMU in another network namespace is invisible to `unix_diag`. And a node that is retrying its connection has no socket: for up to 16 s after the agent's return, a second node looks like its reconnection.
+## No connection is matched to a node
+
+The first design took a connection for the reconnection of a node whose socket was closed, and let it inherit that node's exemption from the [guard](mirror-onto-its-source.md).
+Model testers broke that in five ways, each of which erased an image. Nothing in NBD identifies a node, so every such match is a guess.
+
+| Option | Result |
+|---|---|
+| Refuse a job-like first write wherever a connection was ever lost | Needs no sockets and no clock, but fails a guest that writes 64 KiB at offset 0 after any crash. Not built |
+| Exempt a connection whose first request follows its handshake at once | `drive-mirror` opens its target and starts in one command. Not built |
+| **Guard every connection, and ask at its first modification whether another node can exist** | Chosen |
+
+`nodeSet` keeps each lost connection as present, retrying or unidentified. A closed socket stays retrying for 20 s, because QEMU tries at least every 16 s. Two facts keep ordinary guests out of the refusal:
+
+- A job *copies* only what it has read, so a write of data is refused only beside a connected node, or if an unproven second node was recorded before the restart. A guest's write never waits.
+- A job *erases* before it uses its source. So an erasure of the first data is refused beside a present or unidentified node, and waits for a retrying one.
+
+**What remains.** The 20 s are a bound on QEMU's retries, so a QEMU that is stopped for that long between two attempts, and then starts a job before its next one, passes.
+An unidentified node is forgotten once a connection has written as no job does, which bounds the refusals after an upgrade.
+Closing a second node while the disk is retrying still ends the attachment, for the 16 s until that disk opens the image again.
+
+## A socket that has another image
+
+After a rename and an `agent attach` of the successor, a reader's reconnection must get the former image, and a new disk must not. Both close a socket and then connect.
+They differ only in QEMU's answer to a refusal, so the first handshake is refused. Refusing every one would fail all readers of a renamed base image at a crash of the agent.
+A repeated `blockdev-add` sends the same bytes as a retry, so no rule can serve one and refuse the other.
