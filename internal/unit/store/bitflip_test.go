@@ -20,6 +20,7 @@ const flipTestBlockCount = 8
 func writeVersions(t *testing.T, options Options) []byte {
 	contents := make([]byte, flipTestBlockCount*blockSize)
 	withStore(t, options, func(store Store) {
+		require.NoError(t, store.GetHasher().InitializeKey(testKey))
 		for version := range uint32(2) {
 			require.NoError(t, store.Write(fillSectors(contents[blockSize:], blockSize, version+1), blockSize))
 			syncStore(t, store)

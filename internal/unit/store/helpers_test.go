@@ -12,6 +12,9 @@ import (
 	"github.com/fencefs/fencefs/internal/require"
 )
 
+// testKey makes the tags of the log engine repeatable. With a random key, one damaged entry in 65,536 has the tag of the intact one.
+const testKey = 1
+
 func createMemoryDirectory(t testing.TB) string {
 	directory, err := os.MkdirTemp("/dev/shm", "fencefs-store-test-")
 	require.NoError(t, err)

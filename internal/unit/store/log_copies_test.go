@@ -309,3 +309,12 @@ func TestLoadingAnEntryReadsItsCopy(t *testing.T) {
 func TestExhaustedQuotaCountsAsAFullFileSystem(t *testing.T) {
 	require.ErrorIs(t, file{}.wrapError("open", unix.EDQUOT), ErrNoSpace)
 }
+
+func TestTagWithOneBitIsNoHoleBesideAScrambledLocation(t *testing.T) {
+	t.Parallel()
+	options := createLogStore(t, regionSize)
+	withStore(t, options, func(store Store) { saveVersion(t, store, base.DeviceRange{End: blockSize}, 1) })
+	eraseLaterRecord(t, options)
+	overwriteEntry(t, options, 0, indexEntry{location: 0x5ac3965a3c69a5c3, tag: 1}) // One in 4,096 written blocks has such a tag.
+	withStore(t, options, func(store Store) { requireMatch(t, store, zeroBlock[:], false) })
+}

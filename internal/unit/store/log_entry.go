@@ -54,9 +54,12 @@ func (e indexEntry) resolveLocation() (_ location, isResolved bool) {
 
 // admitsOnly reports whether each value of e is that of candidate within flipCount bits, is a missing copy, or is beyond a log
 // of segmentCount segments. Any other may describe a later version, if a table has lost a write. Zeros describe a deallocation.
+// A tag is too short to identify candidate by itself unless it is exact: one in 4,096 is one bit from that of a hole.
 func (e indexEntry) admitsOnly(candidate location, flipCount, segmentCount int) bool {
-	admits := func(stored location) bool {
-		return bits.OnesCount64(uint64(stored^candidate)) <= flipCount || int(stored.slot().segment()) >= segmentCount
+	isNear := func(stored location) bool { return bits.OnesCount64(uint64(stored^candidate)) <= flipCount }
+	admits := func(stored location) bool { return isNear(stored) || int(stored.slot().segment()) >= segmentCount }
+	if !isNear(e.location) && !isNear(e.copied.decodeLocation()) {
+		flipCount = 0
 	}
 	return admits(e.location) && (e.copied == missingCopy || admits(e.copied.decodeLocation())) &&
 		bits.OnesCount16(uint16(e.tag^candidate.computeTag())) <= flipCount

@@ -16,7 +16,6 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -93,7 +92,7 @@ func createLogStore(t *testing.T, size uint64) Options {
 	options := Options{Directory: createMemoryDirectory(t), Size: size, Engine: EngineLog, SpareRatio: 0.2, Logger: slog.New(slog.DiscardHandler)}
 	withStore(t, options, func(store Store) {
 		options.hasher = store.GetHasher()
-		require.NoError(t, options.hasher.InitializeKey(datahash.NoKey))
+		require.NoError(t, options.hasher.InitializeKey(testKey))
 	})
 	return options
 }
