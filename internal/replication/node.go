@@ -169,13 +169,13 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) runCore(ctx context.Context) (err error) {
-	ticker := time.NewTicker(TickInterval)
-	defer ticker.Stop()
+	ticks := make(chan struct{})
+	n.tasks.Go(func() error { return runTicker(ctx, ticks) })
 	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-ticks:
 			n.core.Tick()
 			n.releaseWrites()
 			n.publishStatus()
@@ -200,6 +200,7 @@ func (n *Node) advanceCore(ctx context.Context) error {
 		return err
 	}
 	n.round.Store(uint64(n.core.GetRound())) // Before the messages of the previous round are sent.
+	n.transport.recordHeartbeats(output.Messages, n.core.isRaftLeader())
 	n.publishLeader(ctx)
 	for _, message := range output.Messages {
 		if message.Raft.GetType() == pb.MsgSnap {

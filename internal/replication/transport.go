@@ -50,6 +50,7 @@ type transport struct {
 	receiver   messageReceiver
 	goroutines sync.WaitGroup
 	warnings   atomic.Pointer[[]string]
+	heartbeats atomic.Pointer[heartbeatBatch] // Nil unless this server leads.
 
 	mutex sync.Mutex
 	peers map[MemberID]*peer
@@ -144,19 +145,16 @@ func (t *transport) streamMessages(ctx context.Context, message Message, queue c
 	greeting := t.newGreeting(message, 0)
 	return t.withConnection(ctx, message.To, greeting, func(ctx context.Context, writer *bufio.Writer) (err error) {
 		t.receiver.reportConnected(message.To) // Unlike an accepted connection, a dialed one ends in a partition.
+		stream, recipient := &outboundStream{transport: t, writer: writer, greeting: greeting}, message.To
+		t.goroutines.Go(func() { stream.repeatHeartbeats(ctx, recipient) })
 		for {
-			if message.History.ID != greeting.History.ID || !slices.Equal(greeting.Warnings, t.getWarnings()) {
-				greeting = t.newGreeting(message, 0)
-				err = writeFrame(writer, frameHello, greeting)
-			}
-			if err == nil {
-				err = writeMessage(writer, message)
-			}
-			if err == nil && len(queue) == 0 {
-				err = writer.Flush()
-			}
-			if err != nil {
+			stream.mutex.Lock()
+			err = stream.writeLocked(message, len(queue) == 0)
+			if stream.mutex.Unlock(); err != nil {
 				return err
+			}
+			if isHeartbeat(message) {
+				stream.hasHeartbeat.Store(true)
 			}
 			select {
 			case message = <-queue:
@@ -165,6 +163,31 @@ func (t *transport) streamMessages(ctx context.Context, message Message, queue c
 			}
 		}
 	})
+}
+
+// outboundStream is the sender's end of a connection for messages.
+type outboundStream struct {
+	transport *transport
+	// hasHeartbeat is set by each heartbeat from the queue, until repeatHeartbeats has seen it.
+	hasHeartbeat atomic.Bool
+
+	mutex    sync.Mutex
+	writer   *bufio.Writer
+	greeting hello // The latest.
+}
+
+func (s *outboundStream) writeLocked(message Message, mustFlush bool) (err error) {
+	if message.History.ID != s.greeting.History.ID || !slices.Equal(s.greeting.Warnings, s.transport.getWarnings()) {
+		s.greeting = s.transport.newGreeting(message, 0)
+		err = writeFrame(s.writer, frameHello, s.greeting)
+	}
+	if err == nil {
+		err = writeMessage(s.writer, message)
+	}
+	if err == nil && mustFlush {
+		err = s.writer.Flush()
+	}
+	return err
 }
 
 var (
