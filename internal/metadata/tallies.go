@@ -20,6 +20,8 @@ type tallies struct {
 	ownUnitCount int
 	unitFiles    table.Tally[string] // By encodeUnitFile.
 	unitLoads    table.Tally[int64]  // By encodeUnitPeriod.
+
+	archiveMembers table.Tally[base.UnitID]
 }
 
 func (t *tallies) listFileTallies() []*table.Tally[base.FileID] {
@@ -30,6 +32,7 @@ func (t *tallies) copyFrom(source *tallies) {
 	t.imageWeights.CopyFrom(&source.imageWeights)
 	t.unitFiles.CopyFrom(&source.unitFiles)
 	t.unitLoads.CopyFrom(&source.unitLoads)
+	t.archiveMembers.CopyFrom(&source.archiveMembers)
 	t.ownUnitCount = source.ownUnitCount
 	for resource := range ResourceCount {
 		t.hostUsage[resource].CopyFrom(&source.hostUsage[resource])
@@ -43,6 +46,7 @@ func (t *tallies) isEqual(other *tallies) bool {
 	isEqual := t.ownUnitCount == other.ownUnitCount && maps.Equal(maps.Collect(t.imageWeights.All()), maps.Collect(other.imageWeights.All()))
 	isEqual = isEqual && maps.Equal(maps.Collect(t.unitFiles.All()), maps.Collect(other.unitFiles.All()))
 	isEqual = isEqual && maps.Equal(maps.Collect(t.unitLoads.All()), maps.Collect(other.unitLoads.All()))
+	isEqual = isEqual && maps.Equal(maps.Collect(t.archiveMembers.All()), maps.Collect(other.archiveMembers.All()))
 	for resource := range ResourceCount {
 		isEqual = isEqual && maps.Equal(maps.Collect(t.hostUsage[resource].All()), maps.Collect(other.hostUsage[resource].All()))
 	}
@@ -112,6 +116,9 @@ func (s *State) observeTables() {
 		if s.unitChanges.IDs = append(s.unitChanges.IDs, id); !unit.ThirdParty {
 			s.tallies.ownUnitCount += int(sign)
 		}
+		if unit.Archive.IsMember {
+			s.tallies.archiveMembers.Add(id, sign)
+		}
 	})
 	s.layerTransfers.Observe(func(id base.FileID, _ LayerTransfer, _ int64) { s.requiredChange.addFile(id) })
 	s.layers.Observe(func(_ LayerID, layer Layer, sign int64) {
@@ -176,3 +183,11 @@ type UnitCounts struct{ Total, Own int }
 
 // CountUnits takes constant time.
 func (s *State) CountUnits() UnitCounts { return UnitCounts{s.units.Len(), s.tallies.ownUnitCount} }
+
+// ListArchiveMembers returns the units with UnitArchive.IsMember, without a scan of the others.
+func (s *State) ListArchiveMembers() (ids []base.UnitID) {
+	for id := range s.tallies.archiveMembers.All() {
+		ids = append(ids, id)
+	}
+	return ids
+}

@@ -88,13 +88,14 @@ func (l leader) listRecoveryWarnings() (warnings []string) {
 // diagnoseUnit leaves out the images, which take a scan.
 func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiting bool) {
 	wait := l.Units.DiagnoseUnit(l.state, unit)
+	if wait.Kind == units.WaitNone {
+		return finding, false
+	}
 	name := wait.Replica.Name
 	finding.Subject = "unit " + unit.Name
 	finding.Loss = fmt.Sprintf("nothing. If that disk is lost, so are the unit's images: delete them, with --force if they are attached, and run 'fencefs unit remove %s'", unit.Name)
 	finding.Loss += l.describeOutdatedCopies(unit)
 	switch wait.Kind {
-	case units.WaitNone:
-		return finding, false
 	case units.WaitForReplica:
 		finding.Cause, finding.Remedy = fmt.Sprintf("replica %s does not answer, and no replica that answers is current", name), fmt.Sprintf("start %s on its own disk", name)
 	case units.WaitForDisk:

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ func (c *runningClock) getElapsedLocked(now time.Time) time.Duration {
 
 func (c *runningClock) runTicks(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, clockTickInterval) {
+		runtime.Gosched() // In an overloaded process, the renewals wait in the scheduler's global queue, which a timer bypasses.
 		c.mutex.Lock()
 		now := time.Now()
 		c.tickTime, c.elapsed = now, c.getElapsedLocked(now)

@@ -191,15 +191,15 @@ func (m *Manager) waitForEveryMember(ctx context.Context) (base.ArchivePosition,
 	index := m.requestIndex(state, state.Position.Index).index
 	for !m.archive.isAhead.Load() {
 		var changed <-chan struct{}
-		isLagging := func(unit metadata.Unit) bool {
-			l, found := m.links.find(unit.ID)
+		var memberIDs []base.UnitID
+		isLagging := func(id base.UnitID) bool {
 			var archivedIndex uint64
-			if found && unit.Archive.IsMember {
+			if l, found := m.links.find(id); found {
 				archivedIndex, changed = l.archiveStatus.archived.watchIndex()
 			}
-			return unit.Archive.IsMember && archivedIndex < index
+			return archivedIndex < index
 		}
-		if !slices.ContainsFunc(m.listUnits(), isLagging) {
+		if m.leader.View(func(state *metadata.State) { memberIDs = state.ListArchiveMembers() }); !slices.ContainsFunc(memberIDs, isLagging) {
 			return state.Position, nil
 		}
 		if err := m.waitForChange(ctx, changed); err != nil {
