@@ -89,11 +89,8 @@ func (n *inode) returnLayout(fileRange base.FileRange, stateID nfsclient.StateID
 	if stateID.IsZero() {
 		return nil
 	}
-	if err := n.epoch.RecordReceipts(); errors.Is(err, companion.ERR_DELAY) { // After another error the return fails too.
-		return err
-	}
-	remaining, err := n.epoch.Server.ReturnLayout(n.client.lifetime, n.id, stateID, fileRange)
-	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+	remaining, err := n.epoch.ReturnLayout(n.id, stateID, fileRange)
+	if nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) || errors.Is(err, companion.ERR_DELAY) {
 		return err
 	}
 	if err == nil || stateID.Other == n.cache.StateID.Other {

@@ -135,6 +135,9 @@ type ReturnLayout struct {
 	StateID StateID // If not zero, only the layout with this stateid is affected.
 	Range   base.FileRange
 	Mode    base.IOMode
+	// Counters and Stamps are those of RecordReceipts, which a native client needs before its layout ends (safety rule 13).
+	Counters []UnitFlushCounter `since:"8"`
+	Stamps   []FlushStamp       `since:"8"`
 }
 
 // ReturnResult is the layout stateid after a return.
@@ -144,6 +147,8 @@ type ReturnResult struct {
 }
 
 func (c ReturnLayout) apply(s *State) (ReturnResult, error) {
+	s.raiseFlushCounters(c.Counters...)
+	s.recordFlushStamps(c.Stamps)
 	layout, found := s.FindLayout(c.Client, c.File)
 	if !found || c.StateID.Number != 0 && c.StateID.Number != layout.StateID.Number {
 		return ReturnResult{}, nil

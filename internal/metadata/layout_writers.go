@@ -7,7 +7,7 @@ import (
 )
 
 // A native client is a witness of a unit (safety rule 13) from the grant of a write layout until the log has its
-// flush receipts. It records them before it returns a layout, and the confirmation of its fence covers them too.
+// flush receipts. It records them when it returns a layout, and the confirmation of its fence covers them too.
 
 func (s *State) recordsWriters() bool { return s.GetClusterVersion() >= base.ClusterVersion7 }
 

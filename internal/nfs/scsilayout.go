@@ -160,3 +160,6 @@ func EncodeLength(fileRange base.FileRange) uint64 {
 	}
 	return fileRange.Length()
 }
+
+// LayoutStatsHeaderSize is the size of the range, stateid, read counts, write counts and device id of LAYOUTSTATS4args (RFC 7862 §15.7).
+const LayoutStatsHeaderSize = 5 * 16

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/bootid"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
@@ -47,7 +48,7 @@ func (m *Manager) recordEndedKey(ctx context.Context, server *nfsclient.Session)
 	return server.Companion.RecordReceipts(ctx, server.ClientID, key, m.receipts.ListWitnesses())
 }
 
-// RecordReceipts precedes the return of a layout.
-func (e *Epoch) RecordReceipts() error {
-	return e.Server.Companion.RecordReceipts(e.manager.lifetime, e.Server.ClientID, 0, e.manager.receipts.ListWitnesses())
+// ReturnLayout gives the servers the receipts together with the return.
+func (e *Epoch) ReturnLayout(file base.FileID, stateID nfsclient.StateID, fileRange base.FileRange) (nfsclient.StateID, error) {
+	return e.Server.ReturnLayout(e.manager.lifetime, file, stateID, fileRange, e.manager.receipts.ListWitnesses()...)
 }

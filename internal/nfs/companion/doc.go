@@ -21,7 +21,9 @@
 //     that resumes after a restart, and random for any other.
 //  3. SET_RETENTION, and ISSUE_KEY, which returns the live key if there is one.
 //     Layouts and mediated writes both need a live key. RECORD_RECEIPTS precedes them if the client
-//     or its predecessor has had a key. It also precedes each LAYOUTRETURN (safety rule 13).
+//     or its predecessor has had a key. Each LAYOUTRETURN needs the receipts too (safety rule 13). They are the lou_body
+//     of a LAYOUTSTATS before it in its compound, as receipts_arguments without a client or key, and share its log entry.
+//     Before cluster version 8 that fails with NFS4ERR_NOTSUPP, and RECORD_RECEIPTS precedes the LAYOUTRETURN instead.
 //     GET_STAMP_SLOT follows each login to a third-party unit, whose receipts the client writes itself.
 //  4. HEARTBEAT every HeartbeatInterval from then on. It renews the NFS lease.
 //  5. Per unit that LIST_FILE_UNITS or a layout names: GET_UNITS, which admits the key there, log in with the key's ISID,

@@ -31,3 +31,12 @@ func (c Client) GetStampSlot(ctx context.Context, client base.ClientID, key base
 	}
 	return base.DeviceOffset(result.Offset), base.FlushReceipt{Counter: base.FlushCounter(result.FlushCounter), Signature: result.FlushSignature}, err
 }
+
+// GetReceipts returns the witnesses by unit.
+func (m *ReceiptsArguments) GetReceipts() map[base.UnitID]base.FlushReceipt {
+	receipts := make(map[base.UnitID]base.FlushReceipt, len(m.Witnesses))
+	for _, witness := range m.Witnesses {
+		receipts[base.UnitID(witness.Unit)] = base.FlushReceipt{Counter: base.FlushCounter(witness.FlushCounter), Signature: witness.FlushSignature}
+	}
+	return receipts
+}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/oncrpc/xdr"
 )
 
 const (
@@ -90,9 +92,15 @@ func (s *Session) CommitLayout(ctx context.Context, file base.FileID, stateID St
 }
 
 // ReturnLayout returns fileRange in both I/O modes. The resulting stateid is zero if no layout of file remains.
-func (s *Session) ReturnLayout(ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange) (StateID, error) {
+// The servers log witnesses no later than the return (safety rule 13).
+func (s *Session) ReturnLayout(
+	ctx context.Context, file base.FileID, stateID StateID, fileRange base.FileRange, witnesses ...companion.FlushWitness,
+) (StateID, error) {
 	request := newFileCompound(file)
 	request.isCached = true
+	if len(witnesses) > 0 {
+		request.addReceipts(stateID, fileRange, witnesses)
+	}
 	request.addOperation(nfsv4.OP_LAYOUTRETURN)
 	request.PutBool(false) // lora_reclaim
 	request.PutUint32(uint32(nfs.LayoutTypeSCSI))
@@ -102,13 +110,35 @@ func (s *Session) ReturnLayout(ctx context.Context, file base.FileID, stateID St
 	request.putStateID(stateID)
 	request.PutOpaque(nil)
 	reply, err := s.execute(ctx, request)
+	if len(witnesses) > 0 && HasStatus(err, nfsv4.NFS4ERR_NOTSUPP) { // The cluster version is below 8.
+		if err = s.Companion.RecordReceipts(ctx, s.ClientID, 0, witnesses); errors.Is(err, companion.ERR_DELAY) { // After another error the return fails too.
+			return StateID{}, err
+		}
+		return s.ReturnLayout(ctx, file, stateID, fileRange)
+	}
 	if err != nil {
 		return StateID{}, fmt.Errorf("LAYOUTRETURN: %w", err)
+	}
+	if len(witnesses) > 0 {
+		reply.startResult(nfsv4.OP_LAYOUTSTATS)
 	}
 	if reply.startResult(nfsv4.OP_LAYOUTRETURN); !reply.Bool() {
 		return StateID{}, reply.Err()
 	}
 	return reply.decodeStateID(), reply.Err()
+}
+
+// addReceipts adds a LAYOUTSTATS whose body is witnesses.
+func (c *compound) addReceipts(stateID StateID, fileRange base.FileRange, witnesses []companion.FlushWitness) {
+	c.addOperation(nfsv4.OP_LAYOUTSTATS)
+	headerEnd := len(c.Encoder) + nfs.LayoutStatsHeaderSize
+	c.putRange(fileRange)
+	c.putStateID(stateID)
+	c.PutFixed(make([]byte, headerEnd-len(c.Encoder))) // No counts and no device.
+	c.PutUint32(uint32(nfs.LayoutTypeSCSI))
+	var body xdr.Encoder
+	_, _ = (&companion.ReceiptsArguments{Witnesses: witnesses}).WriteTo(&body) // It fails only above the limit of units.
+	c.PutOpaque(body)
 }
 
 // GetDeviceInfo returns the volume that device names.

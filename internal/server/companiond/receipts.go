@@ -14,11 +14,7 @@ func (s *service) CompanionV1RecordReceipts(_ context.Context, arguments *compan
 		if c.GetClusterVersion() < base.ClusterVersion7 {
 			return companion.ERR_UNSUPPORTED
 		}
-		receipts := map[base.UnitID]base.FlushReceipt{}
-		for _, witness := range arguments.Witnesses {
-			receipts[base.UnitID(witness.Unit)] = decodeWitness(witness)
-		}
-		return c.Units.RecordReceipts(s.host, receipts, base.Key(arguments.EndedKey))
+		return c.Units.RecordReceipts(s.host, arguments.GetReceipts(), base.Key(arguments.EndedKey))
 	})
 }
 

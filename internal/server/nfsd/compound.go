@@ -68,6 +68,8 @@ type compound struct {
 	needsWriteLayout bool
 	// replayKey is set by a native client's TEST_STATEID of a key: see package companion.
 	replayKey base.Key
+	// receipts is set by a native client's LAYOUTSTATS, for the LAYOUTRETURN that follows.
+	receipts metadata.RecordReceipts
 }
 
 // fileContext is a filehandle, 0 if unset, and the stateid that goes with it (RFC 8881 §16.2.3.1).

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
@@ -60,6 +61,21 @@ func (c *compound) decodeLayoutCommit() (command metadata.CommitLayout, err erro
 	return command, err
 }
 
+// acceptReceipts is LAYOUTSTATS (RFC 7862 §15.7), whose body is a native client's flush receipts: see package companion.
+func (c *compound) acceptReceipts() error {
+	if c.client.Stock || c.coordinator.GetClusterVersion() < base.ClusterVersion8 {
+		return nfs.Error(nfsv4.NFS4ERR_NOTSUPP)
+	}
+	c.arguments.Fixed(nfs.LayoutStatsHeaderSize)
+	layoutType, body := nfsv4.Layouttype4(c.arguments.Uint32()), c.arguments.Opaque(oncrpc.MaxRecordSize)
+	var arguments companion.ReceiptsArguments
+	if err := cmp.Or(c.arguments.Err(), checkLayoutType(layoutType), nfs.Unmarshal(body, &arguments)); err != nil {
+		return err
+	}
+	c.receipts = c.coordinator.Units.VerifyReceipts(c.client.Host, arguments.GetReceipts(), 0)
+	return nil
+}
+
 // returnLayout is LAYOUTRETURN (RFC 8881 §18.44).
 func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
 	mode := base.IOMode(arguments.LoraIomode)
@@ -85,6 +101,7 @@ func (c *compound) returnLayout(arguments *nfsv4.Layoutreturn4args) error {
 
 func (c *compound) returnFileLayout(returned nfsv4.LayoutreturnFile4, mode base.IOMode) (err error) {
 	command := metadata.ReturnLayout{Client: c.client.ID, File: c.current.file, StateID: c.getExactStateID(returned.LrfStateid), Mode: mode}
+	command.Counters, command.Stamps = c.receipts.Counters, c.receipts.Stamps
 	command.Range, err = parseRange(returned.LrfOffset, returned.LrfLength)
 	if err := cmp.Or(err, checkLayoutStateID(command.StateID), c.checkLayoutIsHeld(command)); err != nil {
 		return err

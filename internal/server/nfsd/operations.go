@@ -90,6 +90,7 @@ var operations = map[nfsv4.NfsOpnum4]operation{
 	nfsv4.OP_LAYOUTRETURN:  {withArguments((*compound).returnLayout), requiresSession},
 	nfsv4.OP_LAYOUTGET:     {withArguments((*compound).getLayout), requiresCurrentFile},
 	nfsv4.OP_LAYOUTCOMMIT:  {(*compound).commitLayout, requiresCurrentFile},
+	nfsv4.OP_LAYOUTSTATS:   {(*compound).acceptReceipts, requiresCurrentFile},
 }
 
 // isDefined reports whether a minor version has opcode, supported or not.

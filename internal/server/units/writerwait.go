@@ -47,7 +47,14 @@ func (h *heartbeatTimes) hasReportedSince(client base.ClientID, startTime time.T
 
 // RecordReceipts logs the authentic receipts of host that are later than the log's. Unless endedKey is 0, they cover all that was saved under it.
 func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.FlushReceipt, endedKey base.Key) (err error) {
-	var command metadata.RecordReceipts
+	if command := m.VerifyReceipts(host, receipts, endedKey); command.EndedKey != 0 || len(command.Counters)+len(command.Stamps) > 0 {
+		_, err = metastore.Propose(m.leader, command)
+	}
+	return err
+}
+
+// VerifyReceipts returns what RecordReceipts would log.
+func (m *Manager) VerifyReceipts(host string, receipts map[base.UnitID]base.FlushReceipt, endedKey base.Key) (command metadata.RecordReceipts) {
 	m.leader.View(func(state *metadata.State) {
 		if fence, _ := state.FindFence(endedKey); fence.AwaitsReceipts && fence.Host == host && fence.LayoutCount > 0 {
 			command.EndedKey = endedKey
@@ -77,10 +84,7 @@ func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.Flus
 			command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: receipt.Counter})
 		}
 	}
-	if command.EndedKey != 0 || len(command.Counters)+len(command.Stamps) > 0 {
-		_, err = metastore.Propose(m.leader, command)
-	}
-	return err
+	return command
 }
 
 // EndWitnessWait precedes each key of client, and so follows the RecordReceipts of a client that has any from before a restore.
