@@ -28,13 +28,25 @@ func getCounters(t *testing.T, unit *localcluster.Node) control.Counters {
 	return counters
 }
 
-// startHeldRequest returns once unit holds a write of request. release ends the fault.
-func startHeldRequest(t *testing.T, unit *localcluster.Node, file testFile, request client.Request) (wait func() error, release func()) {
-	faults := control.FaultClient{MetricsURL: unit.MetricsURL}
-	require.NoError(t, faults.SetFaults(newContext(t), control.Faults{AreWritesHeld: true}))
-	wait = file.start(request)
-	testcluster.WaitUntil(t, "a write is held", func() bool { return getCounters(t, unit).HeldCommandCount > 0 })
-	return wait, func() { require.NoError(t, faults.SetFaults(newContext(t), control.Faults{})) }
+// writeHold is a fault of unit that blocks certain writes inside its store.
+type writeHold struct {
+	t    *testing.T
+	unit *localcluster.Node
+}
+
+// holdWrites holds the writes that start like data. Those of the archive pass.
+func holdWrites(t *testing.T, unit *localcluster.Node, data []byte) writeHold {
+	faults := control.Faults{AreWritesHeld: true, HeldDataPrefix: data[:64]}
+	require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), faults))
+	return writeHold{t, unit}
+}
+
+func (h writeHold) waitForWrite() {
+	testcluster.WaitUntil(h.t, h.unit.Name+" holds a write", func() bool { return getCounters(h.t, h.unit).HeldCommandCount > 0 })
+}
+
+func (h writeHold) releaseWrites() {
+	require.NoError(h.t, control.FaultClient{MetricsURL: h.unit.MetricsURL}.SetFaults(newContext(h.t), control.Faults{}))
 }
 
 func TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation(t *testing.T) {
@@ -57,10 +69,14 @@ func TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation(t *testing.T) {
 			homeIndex := slices.IndexFunc(cluster.Units, func(unit *localcluster.Node) bool { return unit.Name == homeName })
 			home, second := cluster.Units[homeIndex], cluster.Units[1-homeIndex]
 			waitForPoolZeroing(t, cluster)
-			flushCount := getCounters(t, second).FlushCount
 
-			waitForRequest, _ := startHeldRequest(t, home, file, test.request)
+			firstHalf, secondHalf := holdWrites(t, home, test.data), holdWrites(t, second, test.data)
+			waitForRequest := file.start(test.request)
+			firstHalf.waitForWrite()
+			secondHalf.waitForWrite()
 			host.isolate()
+			flushCount := getCounters(t, second).FlushCount
+			secondHalf.releaseWrites()
 			testcluster.WaitUntil(t, "the second half is flushed", func() bool { return getCounters(t, second).FlushCount > flushCount })
 			cluster.Servers[0].Kill()
 			home.Kill()
@@ -85,9 +101,11 @@ func TestFencedClientRepeatsOnlyTheRemainderOfADiscard(t *testing.T) {
 	file.save(0, slices.Concat(firstData, firstData))
 	waitForPoolZeroing(t, cluster)
 
-	waitForDiscard, release := startHeldRequest(t, cluster.Units[0], file, client.Request{Operation: client.OperationDiscard, Offset: 512, Length: 2 * mebibyte})
+	hold := holdWrites(t, cluster.Units[0], make([]byte, blockSize))
+	waitForDiscard := file.start(client.Request{Operation: client.OperationDiscard, Offset: 512, Length: 2 * mebibyte})
+	hold.waitForWrite()
 	host.isolate()
-	time.AfterFunc(time.Second, release) // The preempt may wait for the held write.
+	time.AfterFunc(time.Second, hold.releaseWrites) // The preempt may wait for the held write.
 	host.fence()
 	otherFile.save(0, secondData)
 	time.Sleep(companion.MaxWait + 2*time.Second) // The server stops waiting for the host's next key.

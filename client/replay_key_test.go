@@ -10,7 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/localcluster"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/testcluster"
-	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
 func TestReplayAtAFailedUnitDoesNotDelayTheNextKey(t *testing.T) {
@@ -31,12 +30,12 @@ func TestReplayAtAFailedUnitDoesNotDelayTheNextKey(t *testing.T) {
 	}
 	waitForPoolZeroing(t, cluster)
 
-	require.NoError(t, control.FaultClient{MetricsURL: unit.MetricsURL}.SetFaults(newContext(t), control.Faults{AreWritesHeld: true}))
+	hold := holdWrites(t, unit, secondData)
 	host.isolate()
 	waitForWrite := shared.startWrite(0, secondData)
 	host.fence()
 	host.reconnect()
-	testcluster.WaitUntil(t, "the replay is held", func() bool { return getCounters(t, unit).HeldCommandCount > 0 })
+	hold.waitForWrite()
 	unit.Kill()
 	host.fence()
 	image.save(0, secondData)

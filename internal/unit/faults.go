@@ -111,6 +111,7 @@ func (u *unit) setFaults(faults *control.Faults) error {
 	u.faults.injector.SetFaults(store.Faults{
 		TrackUnflushed: faults.IsCacheVolatile,
 		HoldWrites:     faults.AreWritesHeld,
+		HeldDataPrefix: string(faults.HeldDataPrefix),
 		FailReads:      faults.HasIOErrors,
 		FailWrites:     faults.HasIOErrors,
 		FailFlushes:    faults.HasFlushErrors,

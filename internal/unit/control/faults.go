@@ -36,6 +36,9 @@ type Faults struct {
 	IsQueueHeld bool `json:"is_queue_held"`
 	// AreWritesHeld blocks running writes inside the store, where nothing can abort them. Counters.HeldCommandCount includes them.
 	AreWritesHeld bool `json:"are_writes_held"`
+	// HeldDataPrefix limits AreWritesHeld to the writes whose data starts with it, so that the leader's
+	// writes of the archive and of stamps do not pass for a test's own. A deallocation has zeros.
+	HeldDataPrefix []byte `json:"held_data_prefix,omitempty"`
 	// IsCacheVolatile lets CutPower lose every unflushed write from now on, instead
 	// of only those of its last moments. It slows writes.
 	IsCacheVolatile bool `json:"is_cache_volatile"`

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type Faults struct {
 	HoldFlushes bool `json:"hold_flushes,omitempty"`
 	// HoldWrites blocks new writes and deallocations until it is cleared.
 	HoldWrites bool `json:"hold_writes,omitempty"`
+	// HeldDataPrefix limits HoldWrites to the changes whose data starts with it. A deallocation has zeros.
+	HeldDataPrefix string `json:"held_data_prefix,omitempty"`
 	// FailReads, FailWrites and FailFlushes give EIO. FailWrites includes Deallocate.
 	FailReads   bool `json:"fail_reads,omitempty"`
 	FailWrites  bool `json:"fail_writes,omitempty"`
@@ -187,7 +190,8 @@ func (f *FaultInjector) TryRead(buffer []byte, offset base.DeviceOffset) bool {
 
 // Write implements Store.
 func (f *FaultInjector) Write(data []byte, offset base.DeviceOffset) error {
-	return f.applyChange(bufferRange(data, offset), func() error {
+	isHeld := func() bool { return f.holdsData(data) }
+	return f.applyChange(bufferRange(data, offset), isHeld, func() error {
 		if f.faults.NoSpace {
 			return errInjectedNoSpace
 		}
@@ -197,16 +201,25 @@ func (f *FaultInjector) Write(data []byte, offset base.DeviceOffset) error {
 
 // Deallocate implements Store.
 func (f *FaultInjector) Deallocate(extent base.DeviceRange) error {
-	return f.applyChange(extent, func() error { return f.Store.Deallocate(extent) })
+	isHeld := func() bool { return f.holdsData(nil) }
+	return f.applyChange(extent, isHeld, func() error { return f.Store.Deallocate(extent) })
 }
 
-func (f *FaultInjector) applyChange(extent base.DeviceRange, change func() error) error {
+// holdsData reports whether data, which is empty for a deallocation, has HeldDataPrefix. The caller holds stateMutex.
+func (f *FaultInjector) holdsData(data []byte) bool {
+	if len(data) == 0 {
+		data = zeroBlock[:]
+	}
+	return bytes.HasPrefix(data, []byte(f.faults.HeldDataPrefix))
+}
+
+func (f *FaultInjector) applyChange(extent base.DeviceRange, isHeld func() bool, change func() error) error {
 	f.stateMutex.RLock()
 	defer f.stateMutex.RUnlock()
-	if f.faults.HoldWrites {
+	if f.faults.HoldWrites && isHeld() {
 		f.heldWriteCount.Add(1)
 	}
-	for f.faults.HoldWrites {
+	for f.faults.HoldWrites && isHeld() {
 		f.faultsChanged.Wait()
 	}
 	if err := f.selectError(f.faults.FailWrites); err != nil {

@@ -45,7 +45,10 @@ func (l faultyRecordLog) Attach(peerHead ring.Sequence, observe RecordObserver) 
 
 func (l faultyRecordLog) WriteBatch(requests []ring.Request) error {
 	f := l.injector
-	return f.applyChange(requests[0].Extent, func() error {
+	isHeld := func() bool {
+		return slices.ContainsFunc(requests, func(request ring.Request) bool { return f.holdsData(request.Data) })
+	}
+	return f.applyChange(requests[0].Extent, isHeld, func() error {
 		if f.faults.NoSpace {
 			return errInjectedNoSpace
 		}
@@ -61,7 +64,10 @@ func (l faultyRecordLog) AppendRecord(record ring.Record) error {
 		return l.RecordLog.AppendRecord(record)
 	}
 	f := l.injector
-	return f.applyChange(GetChangeRange(record.Changes[0]), func() error {
+	isHeld := func() bool {
+		return slices.ContainsFunc(record.Changes, func(change ring.Change) bool { return f.holdsData(change.Data) })
+	}
+	return f.applyChange(GetChangeRange(record.Changes[0]), isHeld, func() error {
 		if f.faults.NoSpace && slices.ContainsFunc(record.Changes, func(change ring.Change) bool { return change.Kind == ring.ChangeWrite }) {
 			return errInjectedNoSpace
 		}

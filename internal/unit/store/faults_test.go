@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/testcluster"
 )
 
 func TestCutPowerLosesOnlyUnflushedChanges(t *testing.T) {
@@ -54,5 +56,17 @@ func TestInjectedErrors(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestHoldWithADataPrefixLetsOtherChangesPass(t *testing.T) {
+	withStore(t, Options{Directory: createMemoryDirectory(t), Size: blockSize}, func(store Store) {
+		injector, result := NewFaultInjector(store), make(chan error)
+		injector.SetFaults(Faults{HoldWrites: true, HeldDataPrefix: "AA"})
+		require.NoError(t, errors.Join(injector.Write(bytes.Repeat([]byte("AB"), blockSize/2), 0), injector.Deallocate(base.DeviceRange{End: blockSize})))
+		go func() { result <- injector.Write(bytes.Repeat([]byte("A"), blockSize), 0) }()
+		testcluster.WaitUntil(t, "one write is held", func() bool { return injector.CountHeldWrites() == 1 })
+		injector.SetFaults(Faults{})
+		require.NoError(t, <-result)
 	})
 }

@@ -42,7 +42,7 @@ def main():
         run_operation(writer, file_id, nfs.encode_write(stateid, 0, b"s" * 16384))
         leader = nfs.find_leader(cluster)["name"]
         request = [writer.encode_sequence(), nfs.encode_putfh(file_id), nfs.encode_write(stateid, 0, b"A" * 4096)]
-        hold_next_write(cluster.nodes["unit0"]["metrics_url"], lambda: writer.connection.send_compound(request))
+        hold_next_write(cluster.nodes["unit0"]["metrics_url"], lambda: writer.connection.send_compound(request), b"A" * 64)
         cluster.signal_node(leader, signal.SIGSTOP)
         set_writes_held(cluster, False)
         time.sleep(0.2)

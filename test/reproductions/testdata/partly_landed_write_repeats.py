@@ -26,7 +26,7 @@ def reproduce_fault(is_control):
             host.require("open", "file", "file")
         writer.require("write", "file", data=b"s" * BLOCK_SIZE)
         leader = cluster.query_json("status")["leader"]
-        hold_next_write(cluster.nodes["unit0"]["metrics_url"], lambda: writer.send("write", "file", data=b"A" * 2 * BLOCK_SIZE, timeout_seconds=300))
+        hold_next_write(cluster.nodes["unit0"]["metrics_url"], lambda: writer.send("write", "file", data=b"A" * 2 * BLOCK_SIZE, timeout_seconds=300), b"A" * 64)
         writer.process.send_signal(signal.SIGSTOP)
         cluster.stop_node(leader)
         set_writes_held(cluster, False)

@@ -1,4 +1,5 @@
 """Holds the writes of a unit with fault injection."""
+import base64
 import json
 import time
 import urllib.request
@@ -19,9 +20,9 @@ def set_disk_full(cluster, is_full: bool) -> None:
     call_fault_api(cluster.nodes["unit0"]["metrics_url"], "/faults/unit", {"is_disk_full": is_full})
 
 
-def hold_next_write(metrics_url, start_write):
-    """Call start_write, and return once the unit holds a write."""
-    call_fault_api(metrics_url, "/faults/unit", {"are_writes_held": True})
+def hold_next_write(metrics_url, start_write, data_prefix: bytes = b""):
+    """Call start_write, and return once the unit holds a write that starts with data_prefix. Without one, that may be a write of the archive."""
+    call_fault_api(metrics_url, "/faults/unit", {"are_writes_held": True, "held_data_prefix": base64.b64encode(data_prefix).decode()})
     start_write()
     deadline = time.monotonic() + 60
     while not json.loads(call_fault_api(metrics_url, "/faults/counters"))["held_command_count"]:
