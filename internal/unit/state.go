@@ -194,6 +194,13 @@ func (u *unit) GetCommonCounter() base.FlushCounter {
 	return u.state.CommonCounter
 }
 
+// ListSkippedCounters implements mirror.Owner.
+func (u *unit) ListSkippedCounters() control.CounterGaps {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.state.Shared.SkippedCounters
+}
+
 // SetCommonCounter implements mirror.Owner.
 func (u *unit) SetCommonCounter(counter base.FlushCounter) error {
 	u.mutex.Lock()

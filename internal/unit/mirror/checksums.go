@@ -1,6 +1,10 @@
 package mirror
 
 import (
+	"errors"
+	"math/bits"
+	"slices"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/datahash"
 	"github.com/fencefs/fencefs/internal/unit/mirror/stream"
@@ -12,7 +16,7 @@ import (
 // so they differ only beside release 0.4.0 or earlier, which has none, or if both stores got one before they met.
 //
 // A block from such a release keeps its CRC-32C, which identifies no version. A copy with that CRC
-// counts only if the peer is also known to have had the version.
+// counts only if the peer is also known to have had the version, or if the damaged block is that copy but for one bit.
 
 // initializeKey returns the store's key, or datahash.NoKey if it cannot be saved. The next write reports that failure.
 func (v *Volume) initializeKey(proposed datahash.Key) datahash.Key {
@@ -32,10 +36,16 @@ func (v *Volume) recordCommonCounter() error {
 
 // checkCommonCounter precedes a resynchronization, which can raise peerCounter while the peer still lacks data.
 func (v *Volume) checkCommonCounter(peerCounter base.FlushCounter) error {
-	if peerCounter >= v.options.Owner.GetCommonCounter() {
+	if common := v.options.Owner.GetCommonCounter(); common == 0 || peerCounter >= common && !v.isOfAnotherHistory(peerCounter) {
 		return nil
 	}
 	return v.options.Owner.SetCommonCounter(0)
+}
+
+// isOfAnotherHistory reports whether peerCounter is over maxCounterLead above each counter that this replica has had below it.
+func (v *Volume) isOfAnotherHistory(peerCounter base.FlushCounter) bool {
+	gaps, lowest := v.options.Owner.ListSkippedCounters(), peerCounter-min(peerCounter, maxCounterLead)
+	return lowest > v.store.FlushCounter() || gaps.Contains(lowest) && gaps.Contains(peerCounter)
 }
 
 func (v *Volume) getPeerHistory(link *link, offset base.DeviceOffset) store.PeerHistory {
@@ -72,8 +82,26 @@ func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffs
 	case err != nil || checksum == store.UnknownChecksum:
 	case link.peerKey != datahash.NoKey && link.peerKey.ComputeHash(content) == checksum: // The peer stored it here, as the primary.
 		return nil
-	case ring.HasCRC(content, ring.Checksum(checksum)):
+	case !ring.HasCRC(content, ring.Checksum(checksum)):
+	case v.isStoredWithOneFlippedBit(content, offset):
+		return nil
+	default:
 		return errAmbiguousChecksum
 	}
 	return errUnprovenCopy
+}
+
+// isStoredWithOneFlippedBit reports whether the corrupt block at offset differs from content in one bit. CRC-32C has a
+// Hamming distance of 4 at this length, so no other version with the CRC of content is within 2 bits of the stored bytes.
+func (v *Volume) isStoredWithOneFlippedBit(content []byte, offset base.DeviceOffset) bool {
+	stored := make([]byte, base.BlockSize)
+	corruption, isCorrupt := errors.AsType[*store.ChecksumError](v.store.ReadUncached(stored, offset))
+	if !isCorrupt || corruption.ReadError != nil || slices.Max(stored) == 0 { // Zeros are what remains of any lost version.
+		return false
+	}
+	distance := 0
+	for index := range stored {
+		distance += bits.OnesCount8(stored[index] ^ content[index])
+	}
+	return distance == 1
 }

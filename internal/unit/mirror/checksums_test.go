@@ -98,6 +98,20 @@ func TestCRCOfAnEarlierReleaseNeedsThePeersHistory(t *testing.T) {
 	})
 }
 
+// The peer's flush counter shows no history in common.
+func TestOneFlippedBitIdentifiesACopyWithACRC(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, prepare func(...*testReplica)) {
+		authority := pkitest.NewAuthority(t)
+		primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", 2)
+		primary.volume.options.OpenCounter = 0
+		prepare(primary, secondary)
+		primary.corruptBlock(newBlockRange(0, 1))
+		startEpoch(1, primary, secondary)
+		primary.waitUntilSynchronized()
+		require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{2, 2})
+	})
+}
+
 func TestSynchronizationAfterTheUpgradeProvesCopiesWithACRC(t *testing.T) {
 	t.Parallel()
 	authority := pkitest.NewAuthority(t)
@@ -116,6 +130,24 @@ func TestSynchronizationAfterTheUpgradeProvesCopiesWithACRC(t *testing.T) {
 	old := startUpgradedReplica(t, authority, "b", 1)
 	require.NoError(t, first.volume.checkCommonCounter(old.FlushCounter()))
 	require.Equal(t, first.GetCommonCounter(), 0)
+}
+
+// A primary whose history was discarded has crossed another gap, so a high counter does not show that it has the common flush.
+func TestCounterOfAnotherHistoryClearsTheCommonCounter(t *testing.T) {
+	t.Parallel()
+	const gapStart, gapEnd = 100, 1 << 40
+	r := startUpgradedReplica(t, pkitest.NewAuthority(t), "a", 2)
+	r.skippedCounters = control.CounterGaps{{After: gapStart, Last: gapEnd}}
+	r.RaiseFlushCounter(gapEnd + 10)
+	_, err := store.Sync(r)
+	require.NoError(t, err)
+	for peerCounter, expected := range map[base.FlushCounter]base.FlushCounter{49: 0, 50: 50, gapStart + 5: 50, gapEnd / 2: 0, gapEnd + 1: 50, gapEnd + 15: 50, 2 * gapEnd: 0} {
+		require.NoError(t, r.SetCommonCounter(50))
+		require.NoError(t, r.volume.checkCommonCounter(peerCounter))
+		if actual := r.GetCommonCounter(); actual != expected {
+			t.Errorf("the common counter is %d after a peer with counter %d, expected %d", actual, peerCounter, expected)
+		}
+	}
 }
 
 func TestSecondaryTakesThePrimarysKeyOrGetsChecksumsForItsOwn(t *testing.T) {

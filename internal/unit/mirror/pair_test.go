@@ -40,6 +40,7 @@ type testReplica struct {
 	// beforeNextMatch runs once, in the next MatchesChecksum.
 	beforeNextMatch atomic.Pointer[func()]
 	commonCounter   atomic.Uint64
+	skippedCounters control.CounterGaps
 	// cachedContent, unless it is nil, is the result of each Read.
 	cachedContent atomic.Pointer[[]byte]
 }
@@ -51,6 +52,8 @@ func (r *testReplica) FailStorage(err error)      { r.t.Error(err) }
 func (r *testReplica) IsDataOld() bool            { return false }
 func (r *testReplica) RecordUncopiedBlock() error { return nil }
 func (r *testReplica) GetHistory() base.History   { return base.History{} }
+
+func (r *testReplica) ListSkippedCounters() control.CounterGaps { return r.skippedCounters }
 
 func (r *testReplica) GetCommonCounter() base.FlushCounter {
 	return base.FlushCounter(r.commonCounter.Load())

@@ -58,6 +58,8 @@ type Owner interface {
 	// SetCommonCounter durably stores a flush counter at which the peer had every version whose checksum here is a CRC, or 0.
 	SetCommonCounter(counter base.FlushCounter) error
 	GetCommonCounter() base.FlushCounter
+	// ListSkippedCounters returns the flush counters that this copy of the data never issued.
+	ListSkippedCounters() control.CounterGaps
 }
 
 // Options configure a Volume.

@@ -23,7 +23,8 @@ type Store interface {
 	// Read fills buffer from offset. Unallocated sectors read as zeros. A
 	// block that fails its checksum gives a *ChecksumError.
 	Read(buffer []byte, offset base.DeviceOffset) error
-	// ReadUncached is Read that bypasses the page cache, and so verifies the disk.
+	// ReadUncached is Read that bypasses the page cache, and so verifies the disk. If buffer is
+	// one block that is corrupt but readable, it receives the stored bytes, unless the store has none.
 	ReadUncached(buffer []byte, offset base.DeviceOffset) error
 	// TryRead is Read without waiting for a disk. If it returns false, buffer is undefined and Read has to be used.
 	TryRead(buffer []byte, offset base.DeviceOffset) bool
