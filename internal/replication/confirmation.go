@@ -83,7 +83,7 @@ func (c *Core) ListConfirmations() (confirmations Confirmations) {
 		if id := MemberID(rawID); !progress.IsLearner && id != c.id {
 			latest := c.leadership.confirmations[id]
 			latest.durableIndex, latest.isSilent = progress.Match, c.leadership.silentTicks[id] > maxSilentTicks
-			c.describeContinuity(id, &latest)
+			c.describeConnection(id, &latest)
 			confirmations = append(confirmations, latest)
 		}
 	})
@@ -117,16 +117,16 @@ func (c *Core) AwaitProposals(complete func()) {
 	}
 }
 
-// publishedConfirmations is a Leader's Confirmations, and a channel that is closed when they change.
+// publishedConfirmations is a Leader's Continuity, and a channel that is closed when that changes.
 type publishedConfirmations struct {
-	Confirmations
+	Continuity
 	changed chan struct{}
 }
 
 // publishConfirmations runs on the Core's goroutine, during the term of l.
 func (l *Leader) publishConfirmations() {
-	previous, current := l.confirmations.Load(), l.node.core.ListConfirmations()
-	if previous != nil && slices.Equal(previous.Confirmations, current) {
+	previous, current := l.confirmations.Load(), l.node.core.DescribeContinuity()
+	if previous != nil && previous.leaderContinuity == current.leaderContinuity && slices.Equal(previous.Confirmations, current.Confirmations) {
 		return
 	}
 	l.confirmations.Store(&publishedConfirmations{current, make(chan struct{})})

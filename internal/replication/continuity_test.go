@@ -14,7 +14,7 @@ func TestOnlyUnbrokenConnectionsExcludeARevert(t *testing.T) {
 	requireExclusion := func(expected bool, situation string) {
 		t.Helper()
 		s.runTicks(20)
-		if actual := leader.ListConfirmations().ExcludesRevert(leader.GetAppliedMark().Index); actual != expected {
+		if actual := leader.DescribeContinuity().ExcludesRevert(leader.GetAppliedMark().Index); actual != expected {
 			t.Fatalf("ExcludesRevert is %t %s, expected %t", actual, situation, expected)
 		}
 	}

@@ -111,7 +111,7 @@ type Core struct {
 func NewCore(config CoreConfig, disk DiskState, proof *Proof) (*Core, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Core{config: config, id: NewMemberID(config.Name), log: raft.NewMemoryStorage(), foreignPeers: map[MemberID]*foreignPeerRecord{}}
-	c.removedAddresses, c.continuity, c.trustedTerm = map[MemberID]string{}, newContinuity(), disk.TrustedTerm
+	c.removedAddresses, c.continuity, c.trustedTerm = map[MemberID]string{}, newContinuity(disk.MayLackEntries), disk.TrustedTerm
 	c.round = 1 // The zero Stamp confirms nothing.
 	if err := c.loadDisk(disk); err != nil {
 		return nil, err

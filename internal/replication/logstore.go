@@ -24,13 +24,14 @@ const logFormatVersion = 1
 
 // Every value is a protocol buffer.
 var (
-	versionKey     = []byte("version")      // UInt32Value.
-	hardStateKey   = []byte("hard-state")   // HardState.
-	voteFloorKey   = []byte("vote-floor")   // Entry without data.
-	snapshotKey    = []byte("snapshot")     // Snapshot.
-	historyKey     = []byte("history")      // BytesValue: a base.History in JSON.
-	diskIDKey      = []byte("disk-id")      // UInt64Value.
-	trustedTermKey = []byte("trusted-term") // UInt64Value.
+	versionKey        = []byte("version")          // UInt32Value.
+	hardStateKey      = []byte("hard-state")       // HardState.
+	voteFloorKey      = []byte("vote-floor")       // Entry without data.
+	snapshotKey       = []byte("snapshot")         // Snapshot.
+	historyKey        = []byte("history")          // BytesValue: a base.History in JSON.
+	diskIDKey         = []byte("disk-id")          // UInt64Value.
+	trustedTermKey    = []byte("trusted-term")     // UInt64Value.
+	mayLackEntriesKey = []byte("may-lack-entries") // BoolValue.
 )
 
 func newEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry/"), index) }
@@ -95,7 +96,7 @@ func (s *logStore) loadValue(key []byte, message proto.Message) error {
 
 func (s *logStore) loadState() (DiskState, error) {
 	version, voteFloor, trustedTerm := wrapperspb.UInt32(logFormatVersion), new(pb.Entry), new(wrapperspb.UInt64Value)
-	state := DiskState{HardState: new(pb.HardState), Snapshot: new(pb.Snapshot)}
+	state, mayLackEntries := DiskState{HardState: new(pb.HardState), Snapshot: new(pb.Snapshot)}, new(wrapperspb.BoolValue)
 	if err := s.loadValue(versionKey, version); err != nil {
 		return state, err
 	}
@@ -103,11 +104,11 @@ func (s *logStore) loadState() (DiskState, error) {
 		return state, fmt.Errorf("log format version is %d, but this release reads version %d", version.GetValue(), logFormatVersion)
 	}
 	err := errors.Join(s.loadValue(hardStateKey, state.HardState), s.loadValue(voteFloorKey, voteFloor), s.loadValue(snapshotKey, state.Snapshot),
-		s.loadValue(trustedTermKey, trustedTerm))
+		s.loadValue(trustedTermKey, trustedTerm), s.loadValue(mayLackEntriesKey, mayLackEntries))
 	if err != nil {
 		return state, err
 	}
-	state.TrustedTerm = base.Term(trustedTerm.GetValue())
+	state.TrustedTerm, state.MayLackEntries = base.Term(trustedTerm.GetValue()), mayLackEntries.GetValue()
 	state.VoteFloor, s.lastIndex = identifyEntry(voteFloor), state.Snapshot.GetMetadata().GetIndex()
 	if s.lastIndex == 0 {
 		state.Snapshot = nil
@@ -182,6 +183,9 @@ func (s *logStore) addWrite(batch *logBatch, write *Write) {
 	}
 	if write.TrustedTerm != 0 {
 		batch.setValue(trustedTermKey, wrapperspb.UInt64(uint64(write.TrustedTerm)))
+	}
+	if write.MayLackEntries != nil {
+		batch.setValue(mayLackEntriesKey, wrapperspb.Bool(*write.MayLackEntries))
 	}
 	if floor := write.VoteFloor; floor != nil { // The first Write to a disk has one.
 		batch.setValue(voteFloorKey, &pb.Entry{Term: new(floor.Term), Index: new(floor.Index)})

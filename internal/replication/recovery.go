@@ -327,6 +327,9 @@ func (c *Core) finishRecovery(bound RecoveryReply) {
 		return
 	}
 	write := c.endRecovery(bound)
+	if c.hasLostData() && bound.LastEntry.Index > initialIndex {
+		c.continuity.mayLackEntries, write.MayLackEntries = true, new(true)
+	}
 	c.config.Logger.Info("rejoining the cluster", "term", write.HardState.GetTerm(), "vote_floor", bound.LastEntry, "is_empty", c.isDiskEmpty())
 	c.submitWrite(write)
 }

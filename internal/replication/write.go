@@ -51,6 +51,8 @@ type DiskState struct {
 	VoteFloor EntryID
 	// TrustedTerm is that of Status.
 	TrustedTerm base.Term
+	// MayLackEntries is set from the return with an empty or old disk until a leader has verified its log with the replicas.
+	MayLackEntries bool
 	// Snapshot carries the membership and the hash chain as its data. The state is stored apart, under its mark.
 	Snapshot *pb.Snapshot
 	// Entries follow Snapshot.
@@ -59,10 +61,11 @@ type DiskState struct {
 
 // Write is one atomic change of a DiskState. Zero fields are unchanged.
 type Write struct {
-	History     *base.History
-	HardState   *pb.HardState
-	VoteFloor   *EntryID
-	TrustedTerm base.Term
+	History        *base.History
+	HardState      *pb.HardState
+	VoteFloor      *EntryID
+	TrustedTerm    base.Term
+	MayLackEntries *bool
 	// Snapshot removes the entries up to its index, or all if ReplacesLog is set.
 	Snapshot    *pb.Snapshot
 	ReplacesLog bool

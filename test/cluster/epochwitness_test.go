@@ -57,22 +57,28 @@ func runOnOneAndTwoPairs(t *testing.T, scenario func(*Cluster)) {
 	}
 }
 
+// revertBehindSecondary lets the primary save a write alone, and then leaves that epoch only on it and on the leader, which both stay down.
+func (c *Cluster) revertBehindSecondary() (guest *Guest, leader, primary *Node) {
+	guest = c.startMediatedGuest()
+	primary, secondary := c.findRoles(c.Units[0])
+	leader, reverted, lagging := c.findServerRoles()
+	lagging.Kill()
+	snapshot := reverted.SnapshotMachine()
+	secondary.Kill()
+	guest.requireSaveWithin(3 * time.Second)
+	for _, node := range []*Node{leader, primary, reverted} {
+		node.Kill()
+	}
+	reverted.RevertMachine(snapshot)
+	for _, node := range []*Node{secondary, reverted, lagging} {
+		node.Start()
+	}
+	return guest, leader, primary
+}
+
 func TestRevertPromotesNoStaleSecondary(t *testing.T) {
 	runOnOneAndTwoPairs(t, func(c *Cluster) {
-		guest := c.startMediatedGuest()
-		primary, secondary := c.findRoles(c.Units[0])
-		leader, reverted, lagging := c.findServerRoles()
-		lagging.Kill()
-		snapshot := reverted.SnapshotMachine()
-		secondary.Kill()
-		guest.requireSaveWithin(3 * time.Second)
-		for _, node := range []*Node{leader, primary, reverted} {
-			node.Kill()
-		}
-		reverted.RevertMachine(snapshot)
-		for _, node := range []*Node{secondary, reverted, lagging} {
-			node.Start()
-		}
+		guest, leader, primary := c.revertBehindSecondary()
 		c.requireNoStaleRead(guest, leader, primary)
 	})
 }
@@ -141,9 +147,9 @@ func TestFailoverAfterAServersRestartNeedsMostReplicas(t *testing.T) {
 		_, restarted, silent := c.findServerRoles()
 		silent.Kill()
 		restarted.Kill()
+		primary.Kill()
 		restarted.Start()
 		time.Sleep(5 * time.Second)
-		primary.Kill()
 		if len(c.Units) == 1 {
 			time.Sleep(10 * time.Second)
 			if findings := CallUntilSuccess(c, admin.ListFindings, admin.Empty{}); len(findings) != 1 || !strings.Contains(findings[0].Remedy, "fencefs server remove") {
@@ -156,6 +162,91 @@ func TestFailoverAfterAServersRestartNeedsMostReplicas(t *testing.T) {
 			silent.Start()
 		}
 	})
+}
+
+// The replicas verify the log after the restart, and after the return of a server with an empty disk.
+func TestVerifiedLogFailsOverWithHalfOfTheReplicas(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		for _, losesDisk := range []bool{false, true} {
+			_, restarted, silent := c.findServerRoles()
+			primary, _ := c.findRoles(c.Units[0])
+			if restarted.Kill(); losesDisk {
+				restarted.ReplaceDisk(restarted.NewEmptyDisk())
+				restarted.Start()
+				time.Sleep(5 * time.Second)
+				restarted.Kill()
+			}
+			silent.Kill()
+			restarted.Start()
+			time.Sleep(5 * time.Second)
+			primary.Kill()
+			guest.requireSaveWithin(3 * time.Second)
+			primary.Start()
+			silent.Start()
+		}
+	})
+}
+
+// No replica of the other pair can take a mark, and every connection between the servers is new.
+func TestFourOfFiveServersNeedNoWitnesses(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 5, ReplicaCounts: []int{2, 2}}, func(c *Cluster) {
+		guest := c.startMediatedGuest()
+		_, silent, _ := c.findServerRoles()
+		primary, secondary := c.findRoles(c.Units[0])
+		stopped := append([]*Node{silent, primary}, c.Units[1]...)
+		for _, node := range slices.Concat(c.Servers, stopped[1:]) {
+			node.Kill()
+		}
+		for _, server := range c.Servers {
+			if server != silent {
+				server.Start()
+			}
+		}
+		c.waitFor("the failover", func() bool {
+			listed, _ := c.FindReplica(secondary)
+			return listed.IsPrimary && !slices.ContainsFunc(CallUntilSuccess(c, admin.ListFindings, admin.Empty{}), func(finding admin.Finding) bool { return finding.Subject == "unit unit0" })
+		})
+		for _, node := range stopped {
+			node.Start()
+		}
+		guest.requireSaveWithin(10 * time.Second)
+	})
+}
+
+// The other two servers agree on a log that lacks the epoch, once the third has been emptied or removed.
+func TestLossOfTheOnlyServerWithAnEpochPromotesNoStaleSecondary(t *testing.T) {
+	MarkParallel(t)
+	for name, loseServer := range map[string]func(*Cluster, *Node){
+		"empty disk": func(_ *Cluster, lost *Node) {
+			lost.ReplaceDisk(lost.NewEmptyDisk())
+			lost.Start()
+			time.Sleep(5 * time.Second)
+			lost.Kill()
+			lost.Start()
+		},
+		"removal": func(c *Cluster, lost *Node) { CallUntilSuccess(c, admin.RemoveServer, admin.NameRequest{Name: lost.Name}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			MarkParallel(t)
+			Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {
+				_, lost, primary := c.revertBehindSecondary()
+				loseServer(c, lost)
+				time.Sleep(20 * time.Second)
+				if listed, _ := c.FindReplica(primary); !listed.IsPrimary {
+					c.Fail("the stale secondary of %v is promoted", primary)
+				}
+				if findings := CallUntilSuccess(c, admin.ListFindings, admin.Empty{}); len(findings) != 1 || !strings.Contains(findings[0].Remedy, "start") {
+					c.Fail("the findings are %+v, expected one about the silent primary", findings)
+				}
+				c.EraseServers() // No log has the primary's mark.
+				primary.Start()
+				c.RestoreServers(c.Servers[0])
+			})
+		})
+	}
 }
 
 // The lagging server keeps running, so only its new connection to the reverted one shows that their log may be outdated.

@@ -251,6 +251,7 @@ func (d *Disk) applyWrite(write *replication.Write) {
 	state.History = *cmp.Or(write.History, &state.History)
 	state.HardState = cmp.Or(write.HardState, state.HardState)
 	state.TrustedTerm = cmp.Or(write.TrustedTerm, state.TrustedTerm)
+	state.MayLackEntries = *cmp.Or(write.MayLackEntries, &state.MayLackEntries)
 	state.VoteFloor = *cmp.Or(write.VoteFloor, &state.VoteFloor)
 	if write.Snapshot != nil {
 		snapshotIndex := write.Snapshot.GetMetadata().GetIndex()

@@ -127,13 +127,13 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Remedy, finding.Loss = "wait, or relocate an image to another unit", "nothing"
 	case units.WaitForVerification:
 		other, _ := unit.FindPeer(wait.Replica)
-		finding.Cause = fmt.Sprintf("the servers have continued from a trusted disk, and only the disk of %s can show that %s is still in sync", name, other.Name)
+		finding.Cause = fmt.Sprintf("the servers have continued from a trusted disk or without a silent server, and only the disk of %s can show that %s is still in sync", name, other.Name)
 		finding.Remedy = fmt.Sprintf("if %[1]s can return on its own disk, start it, which loses nothing. Otherwise remove %[1]s", name)
-		finding.Loss = fmt.Sprintf("nothing, unless the trusted server was behind: then any writes that %s saved alone", name)
+		finding.Loss = fmt.Sprintf("nothing, unless the remaining servers were behind: then any writes that %s saved alone", name)
 		finding.Steps = []admin.RecoveryStep{{Action: admin.ActionRemoveReplica, Name: name}}
 	case units.WaitForEpochWitnesses:
-		finding.Cause = "a server is silent, and too few replicas answer to show that no reverted server has lost a change of the unit's in-sync set"
-		finding.Remedy = "start that server or the silent replicas, which loses nothing. If the server cannot return, run 'fencefs server remove' for it"
+		finding.Cause = "a server is silent or has lost its disk, and too few replicas answer to show that no reverted server has lost a change of the unit's in-sync set"
+		finding.Remedy = "start the silent server or the silent replicas, which loses nothing. Run 'fencefs server remove' for a server that cannot return, and 'fencefs unit remove-replica --force' for such a replica"
 		finding.Loss = "nothing, unless another server has been reverted to a snapshot: then any writes that a silent replica saved alone"
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"

@@ -47,6 +47,9 @@ func (l leader) removeServer(ctx context.Context, request admin.NameRequest) err
 	if err != nil {
 		return err
 	}
+	if err := l.Units.PrepareServerRemoval(ctx); err != nil {
+		return err
+	}
 	return log.RemoveMember(ctx, request.Name)
 }
 

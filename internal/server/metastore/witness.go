@@ -14,7 +14,8 @@ type HashedLog interface {
 	GetCommittedMark() base.Mark
 	RetainMark(ctx context.Context, mark base.Mark) error
 	WatchAgreement(round replication.Round, index uint64) (replication.Agreement, <-chan struct{})
-	ExcludesRevert(index uint64) bool
+	GetContinuity() replication.Continuity
+	RecordCompleteLog(ctx context.Context, connectionCount uint64) error
 	WatchProposals() <-chan struct{}
 	CheckMark(ctx context.Context, unit base.UnitID, mark base.Mark) error
 }
@@ -26,7 +27,8 @@ type unreplicatedLog struct{}
 
 func (unreplicatedLog) GetRound() replication.Round                             { return 0 }
 func (unreplicatedLog) GetCommittedMark() base.Mark                             { return base.Mark{} }
-func (unreplicatedLog) ExcludesRevert(uint64) bool                              { return true }
+func (unreplicatedLog) GetContinuity() replication.Continuity                   { return replication.Continuity{} }
+func (unreplicatedLog) RecordCompleteLog(context.Context, uint64) error         { return nil }
 func (unreplicatedLog) RetainMark(context.Context, base.Mark) error             { return nil }
 func (unreplicatedLog) CheckMark(context.Context, base.UnitID, base.Mark) error { return nil }
 

@@ -16,15 +16,15 @@ import (
 )
 
 // A log that lacks a change of an in-sync set would let the other replica continue alone too (safety rule 15). So a replica
-// begins an epoch without its in-sync peer only once every server has that epoch, or once
+// begins an epoch without its in-sync peer only once
 //
-//  1. it, and half of the cluster's replicas, hold a mark of the epoch, and a majority knows the epoch to be committed, and
+//  1. all servers, or four of five, have that epoch; or it, and half of the cluster's replicas, hold a mark of the epoch, and a majority knows the epoch to be committed, and
 //  2. the log is shown to lack no epoch of which that was true: by the mark of the peer, by
-//     those of more than half of the replicas, or by replication.Confirmations.ExcludesRevert.
+//     those of more than half of the replicas, or by replication.Continuity.ExcludesRevert.
 //
 // A secondary joins the set only once its primary holds a mark of a metadata.AnnouncePairing. test/models/insync checks these rules.
 
-var errTooFewWitnesses = errors.New("a server is silent, and too few replicas show that the log has the unit's latest epoch")
+var errTooFewWitnesses = errors.New("a server is silent or has lost its disk, and too few replicas show that the log has the unit's latest epoch")
 
 // needsEpochWitnesses reports whether the primary of unit, with status, last had an epoch in which its peer may have been in sync.
 func needsEpochWitnesses(unit metadata.Unit, status *control.Status) bool {
@@ -52,6 +52,12 @@ func (r *replica) isWitness() bool {
 	return status != nil && HoldsDataOf(*status, unit)
 }
 
+// listWitnesses is listReplicas with only the replicas that answer with a mark.
+func (m *Manager) listWitnesses() (witnesses []*replica, totalCount int) {
+	replicas, totalCount := m.listReplicas()
+	return slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isWitness() }), totalCount
+}
+
 // excludesLostEpoch is condition 2 for the log up to index, which contains the marks of witnesses.
 func (l *link) excludesLostEpoch(index uint64, witnesses []*replica, totalCount int) bool {
 	ownCount := 0
@@ -60,17 +66,16 @@ func (l *link) excludesLostEpoch(index uint64, witnesses []*replica, totalCount 
 			ownCount++
 		}
 	}
-	return ownCount == metadata.MaxReplicasPerUnit || 2*len(witnesses) > totalCount || l.leader.ExcludesRevert(index)
+	return ownCount == metadata.MaxReplicasPerUnit || isOverHalf(witnesses, totalCount) || l.leader.GetContinuity().ExcludesRevert(index)
 }
 
 // mayHaveLostEpoch applies condition 2 to the latest statuses. Until it holds, the log
 // keeps both replicas eligible, and no replica gets the mark of a log that may be outdated.
 func (l *link) mayHaveLostEpoch() bool {
-	if l.leader.GetClusterVersion() < base.ClusterVersion8 || l.leader.ExcludesRevert(l.initialIndex) {
+	if l.leader.GetClusterVersion() < base.ClusterVersion8 || l.leader.GetContinuity().ExcludesRevert(l.initialIndex) {
 		return false
 	}
-	replicas, totalCount := l.listReplicas()
-	witnesses := slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isWitness() })
+	witnesses, totalCount := l.listWitnesses()
 	return !l.excludesLostEpoch(l.initialIndex, witnesses, totalCount)
 }
 
@@ -85,7 +90,7 @@ func (r *replica) confirmEpoch(ctx context.Context) error {
 	}()
 	for {
 		agreement, changed := r.link.leader.WatchAgreement(0, index)
-		if agreement == replication.AgreementUnanimous {
+		if r.link.isConfirmedByServers(agreement, index) {
 			return nil
 		}
 		select {
@@ -96,17 +101,31 @@ func (r *replica) confirmEpoch(ctx context.Context) error {
 	}
 }
 
+// isConfirmedByServers reports whether both conditions hold without the replicas, for the log up to index, which has agreement.
+func (m *Manager) isConfirmedByServers(agreement replication.Agreement, index uint64) bool {
+	continuity := m.leader.GetContinuity()
+	isStored := agreement == replication.AgreementUnanimous || len(continuity.Confirmations) > 0 && continuity.SurvivesRevert(index)
+	return isStored && continuity.ExcludesRevert(index)
+}
+
 // witnessEpoch establishes both conditions for the epoch of r, which is in the log up to index.
 func (r *replica) witnessEpoch(ctx context.Context, index uint64) error {
 	l := r.link
 	if ctx.Err() != nil || l.leader.WaitUntil(ctx, pollInterval, func() bool { return !l.mayHaveLostEpoch() }) != nil {
 		return context.Cause(ctx)
 	}
+	return l.collectWitnesses(ctx, func(witnesses []*replica, totalCount int) bool {
+		return slices.Contains(witnesses, r) && 2*len(witnesses) >= totalCount && l.excludesLostEpoch(index, witnesses, totalCount)
+	})
+}
+
+// collectWitnesses commits an entry, and gives the replicas its mark until isEnough accepts those that hold it.
+func (m *Manager) collectWitnesses(ctx context.Context, isEnough func(witnesses []*replica, totalCount int) bool) error {
 	// The append of any later entry carries the commit index. A follower that knows it truncates nothing for a reverted leader.
-	if _, err := metastore.Propose(l.leader, metadata.RecordFlushCounters{}); err != nil {
+	if _, err := metastore.Propose(m.leader, metadata.RecordFlushCounters{}); err != nil {
 		return err
 	}
-	replicas, totalCount := l.listReplicas()
+	replicas, totalCount := m.listReplicas()
 	marked := make(chan *replica, len(replicas))
 	for _, witness := range replicas {
 		go func() {
@@ -116,7 +135,7 @@ func (r *replica) witnessEpoch(ctx context.Context, index uint64) error {
 		}()
 	}
 	var witnesses []*replica
-	for !slices.Contains(witnesses, r) || 2*len(witnesses) < totalCount || !l.excludesLostEpoch(index, witnesses, totalCount) {
+	for !isEnough(witnesses, totalCount) {
 		select {
 		case witness := <-marked:
 			witnesses = append(witnesses, witness)
@@ -185,12 +204,13 @@ func (l *link) witnessPairing(unit metadata.Unit) (isWitnessed bool, err error) 
 	}
 }
 
-// awaitsEpochWitnesses reports whether a silent server keeps a replica of unit from continuing alone.
+// awaitsEpochWitnesses reports whether a silent or emptied server keeps a replica of unit from continuing alone.
 func (l *link) awaitsEpochWitnesses(unit metadata.Unit) bool {
 	agreement, _ := l.leader.WatchAgreement(0, l.leader.GetCommittedMark().Index)
 	statuses, _ := l.listStatuses(unit)
 	if primary := statuses[unit.Mirror.PrimaryIndex]; primary != nil && needsEpochWitnesses(unit, primary) {
-		return agreement == replication.AgreementDegraded && !l.HasOldDisk(unit, unit.GetPrimary()) && len(l.ListAwaitedHosts(unit)) == 0
+		isAwaited := agreement == replication.AgreementDegraded && !l.isConfirmedByServers(agreement, l.initialIndex) || l.mayHaveLostEpoch()
+		return isAwaited && !l.HasOldDisk(unit, unit.GetPrimary()) && len(l.ListAwaitedHosts(unit)) == 0
 	}
 	next := chooseMirrorState(unit, l.getIdentity(unit, false), statuses, false)
 	return next.Epoch != unit.Mirror.Epoch && unit.MayBeRedundant() && l.mayHaveLostEpoch()

@@ -107,6 +107,7 @@ func (m *Manager) Run(ctx context.Context) {
 	go m.ReuseLogs.AgeBackups(ctx)
 	go m.superviseArchive(ctx)
 	go m.logConfirmations(ctx)
+	go m.keepLogVerified(ctx)
 	go m.replyWitnesses.run(ctx, witnessSwaps{Manager: m, mayStamp: true, isMarkRequired: true}.runRound)
 	go m.sessionWitnesses.run(ctx, witnessSwaps{Manager: m}.runRound)
 	var hosts []metadata.Host

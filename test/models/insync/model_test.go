@@ -1,5 +1,5 @@
 // Package insync_test checks the rules by which a pair changes its in-sync set (safety rule 15), beside
-// one reverted server or a trusted disk of a server that was behind. See internal/server/units/epochwitness.go.
+// one reverted server, also with the loss of another's disk, or a trusted disk of a server that was behind. See internal/server/units/epochwitness.go.
 //
 // No node is ever marked as down: each step needs only the nodes that it names, so any other may be silent.
 // One server leads until the fault. After a revert, another server can lead with any whose log is a prefix of its own.
@@ -30,6 +30,8 @@ type server struct {
 	// preparedLog is a log that a majority has known to be committed, or 0. excludesRevert is the result of continuity for it.
 	preparedLog    uint8
 	excludesRevert bool
+	// mayLackEntries is set from the return with an empty disk until the marks have shown that the log is complete.
+	mayLackEntries bool
 }
 
 // replica is one of the pair, or only has a mark.
@@ -44,6 +46,8 @@ type state struct {
 	servers    [serverCount]server
 	replicas   [maxReplicaCount]replica
 	hasFaulted bool
+	// hasLostDisk is set once a server has returned with an empty disk.
+	hasLostDisk bool
 }
 
 type model struct {
@@ -121,10 +125,18 @@ func (m model) addFaults(current *state, addStep stepAdder) {
 			s.servers[revertedIndex], s.hasFaulted = server{log: log, commit: min(log, s.servers[revertedIndex].commit)}, true
 			for index := range s.servers {
 				for silent := range s.servers {
-					s.servers[index].hasReport[silent] = silent == index || silent == revertedIndex || !m.has(ruleForgetReportsAtConnection)
+					s.servers[index].hasReport[silent] = silent == index || silent == revertedIndex || !m.has(ruleForgetReportsAtConnection) || m.keepsConnections && current.servers[index].hasReport[silent]
 				}
 			}
 		}, "revert server %d to entry %d", revertedIndex, log)
+	}
+	for emptied := uint8(revertedIndex + 1); emptied < serverCount; emptied++ {
+		other := serverCount - revertedIndex - emptied
+		addStep(m.losesDisk && current.hasFaulted && !current.hasLostDisk, func(s *state) {
+			// Its vote floor is the later log of the other two.
+			s.servers[emptied] = server{log: max(s.servers[revertedIndex].log, s.servers[other].log), mayLackEntries: m.has(ruleVerifyRejoinedServer)}
+			s.servers[revertedIndex].hasReport[other], s.servers[other].hasReport[revertedIndex], s.hasLostDisk = false, false, true
+		}, "server %d returns with an empty disk", emptied)
 	}
 	addStep(m.trustsDisk && !current.hasFaulted && current.entryCount < m.entryCount, func(s *state) {
 		log := s.servers[revertedIndex].log
@@ -149,7 +161,7 @@ func (s *state) addEntry(parent uint8, record entry) uint8 {
 // addServerSteps adds the steps of the majority of leader and partner.
 func (m model) addServerSteps(current *state, addStep stepAdder, leader, partner uint8) {
 	log, third := current.servers[leader].log, serverCount-leader-partner
-	addStep(m.repeatsReports && current.contains(log, current.servers[partner].commit), func(s *state) {
+	addStep(m.repeatsReports && !current.servers[partner].mayLackEntries && current.contains(log, current.servers[partner].commit), func(s *state) {
 		s.servers[leader].hasReport[partner] = true
 	}, "server %d gets a report of server %d", leader, partner)
 	if !current.contains(log, current.servers[partner].log) {
@@ -174,9 +186,34 @@ func (m model) addServerSteps(current *state, addStep stepAdder, leader, partner
 		if m.has(ruleSpreadCommitIndex) {
 			s.servers[partner].commit = log
 		}
-		s.servers[leader].preparedLog, s.servers[leader].excludesRevert = log, s.servers[leader].hasReport[third]
+		s.servers[leader].preparedLog = log
+		s.servers[leader].excludesRevert = s.servers[leader].hasReport[third] && !s.servers[leader].mayLackEntries && !s.servers[partner].mayLackEntries
 	}, "server %d prepares the epoch with server %d", leader, partner)
 	m.addProposals(current, addStep, leader, partner)
+	if m.verifiesLog && current.hasFaulted {
+		m.addVerification(current, addStep, leader, partner)
+	}
+}
+
+// addVerification adds the step in which the replicas of the only pair take the mark of a new entry.
+func (m model) addVerification(current *state, addStep stepAdder, leader, partner uint8) {
+	log, witnessCount, isEnabled := current.servers[leader].log, pairSize, current.entryCount < m.entryCount
+	if !m.has(ruleVerifyWithMostReplicas) {
+		witnessCount = 1
+	}
+	for _, r := range current.replicas[:witnessCount] {
+		isEnabled = isEnabled && current.contains(log, r.mark)
+	}
+	addStep(isEnabled, func(s *state) {
+		index := s.addEntry(log, s.entries[log])
+		for witness := 0; witness < witnessCount && m.has(ruleVerifyWithNewMarks); witness++ {
+			s.replicas[witness].mark = index
+		}
+		for _, verified := range []*server{&s.servers[leader], &s.servers[partner]} {
+			verified.log, verified.commit, verified.mayLackEntries = index, index, false
+		}
+		s.servers[leader].hasReport[serverCount-leader-partner] = true
+	}, "servers %d and %d verify their log", leader, partner)
 }
 
 func (m model) addProposals(current *state, addStep stepAdder, leader, partner uint8) {
@@ -243,7 +280,7 @@ func (m model) isEpochConfirmed(s *state, leader uint8) bool {
 	own := s.servers[leader]
 	record, isUnanimous := s.entries[own.commit], true
 	for _, other := range s.servers {
-		isUnanimous = isUnanimous && s.contains(other.log, own.commit)
+		isUnanimous = isUnanimous && s.contains(other.log, own.commit) && !other.mayLackEntries
 	}
 	if isUnanimous || s.replicas[record.primary].epoch > record.pairedEpoch || !m.has(ruleConfirmEpoch) {
 		return true

@@ -19,6 +19,9 @@ const (
 	ruleAnnouncePairing           rule = "a pairing is announced"
 	ruleMarkBeforePairing         rule = "the primary has the mark of the announcement"
 	ruleVerifyAfterTrust          rule = "a trusted log waits for both replicas"
+	ruleVerifyRejoinedServer      rule = "a server that has lost its disk is no evidence until the log is verified"
+	ruleVerifyWithMostReplicas    rule = "over half of the replicas verify the log"
+	ruleVerifyWithNewMarks        rule = "they take the mark of a new entry for that"
 )
 
 // rulesOfVersion8 are those that earlier cluster versions lack.
@@ -31,6 +34,12 @@ type scenario struct {
 	startsInSync                          bool
 	// trustsDisk replaces the revert by the loss of two disks.
 	trustsDisk bool
+	// losesDisk lets another server return with an empty disk after the revert.
+	losesDisk bool
+	// verifiesLog lets the replicas' marks replace the report of the third server.
+	verifiesLog bool
+	// keepsConnections hides the revert from the other servers, as if they had been frozen since its snapshot.
+	keepsConnections bool
 	// repeatsReports lets the servers report their commits after the revert, and the reverted one lead. Both multiply the states.
 	repeatsReports bool
 	rules          []rule
@@ -42,6 +51,10 @@ var scenarios = map[string]scenario{
 		rules: []rule{ruleSpreadCommitIndex}},
 	"reverted follower": {replicaCount: 2, entryCount: 3, firstLeader: 1, startsInSync: true, repeatsReports: true,
 		rules: []rule{ruleConfirmEpoch, ruleExcludeLostEpoch, ruleForgetReportsAtConnection}},
+	"verification after a revert": {replicaCount: 2, entryCount: 4, firstLeader: 1, startsInSync: true, verifiesLog: true,
+		rules: []rule{ruleVerifyWithMostReplicas, ruleVerifyWithNewMarks}},
+	"revert and empty disk": {replicaCount: 2, entryCount: 3, firstLeader: 1, startsInSync: true, losesDisk: true,
+		rules: []rule{ruleVerifyRejoinedServer}},
 	"two pairs":               {replicaCount: 4, entryCount: 3, firstLeader: 1, startsInSync: true, rules: []rule{ruleMarkRemainingReplica, ruleMarkHalf}},
 	"revert across a pairing": {replicaCount: 2, entryCount: 5, firstLeader: 1, rules: []rule{ruleAnnouncePairing, ruleMarkBeforePairing}},
 	"trust across a pairing": {replicaCount: 2, entryCount: 7, firstLeader: 1, trustsDisk: true,
@@ -62,4 +75,10 @@ func TestStaleReplicaServesOnlyWithoutARule(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The survivors then have the state of a run in which only the other server and its replica failed, and they must continue in that one.
+func TestRevertThatBreaksNoConnectionPromotesAStaleReplica(t *testing.T) {
+	hidden := scenario{replicaCount: 2, entryCount: 3, firstLeader: 1, startsInSync: true, keepsConnections: true}
+	checker.RequireViolation(t, model{hidden, nil}, violationStaleService)
 }

@@ -61,8 +61,11 @@ func (w *Witnesses) WatchAgreement(round replication.Round, _ uint64) (replicati
 	}
 }
 
-// ExcludesRevert implements metastore.HashedLog. No connection between the servers breaks.
-func (w *Witnesses) ExcludesRevert(uint64) bool { return true }
+// GetContinuity implements metastore.HashedLog. No connection between the servers breaks.
+func (w *Witnesses) GetContinuity() replication.Continuity { return replication.Continuity{} }
+
+// RecordCompleteLog implements metastore.HashedLog.
+func (w *Witnesses) RecordCompleteLog(context.Context, uint64) error { return nil }
 
 // WatchProposals implements metastore.HashedLog.
 func (w *Witnesses) WatchProposals() <-chan struct{} {
