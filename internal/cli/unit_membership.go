@@ -187,9 +187,10 @@ func newUnitRemoveReplicaCommand() *cobra.Command {
 		Short: "Remove one replica of a mirrored unit",
 		Long: `The other replica must be in sync, and must answer with a current disk. If nothing
 shows that it is current, as after its reboot, the command names the images at risk
-and needs --force. The removed replica's disk is left unchanged.`,
+and needs --force. So does a removal that leaves the only copy on a failed disk,
+or on a machine in maintenance. The removed replica's disk is left unchanged.`,
 	}
-	force := command.Flags().Bool("force", false, "remove it although the other replica may be older")
+	force := command.Flags().Bool("force", false, "remove it although the other replica may be older, or is about to leave")
 	return newChangeCommand(command, admin.RemoveUnitReplica, func(arguments []string) admin.RemoveReplicaRequest {
 		return admin.RemoveReplicaRequest{Name: arguments[0], Force: *force}
 	})

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"strings"
@@ -28,6 +29,21 @@ var (
 
 // BundlePath returns the archive that holds the files of a [[machine]], relative to its root directory.
 func (d Directory) BundlePath(machineName string) string { return d.joinPath(machineName + ".tar") }
+
+// findBundledSecret returns a bundle that has a server's copy of the secret, and the name of that entry, or empty strings.
+func (d Directory) findBundledSecret() (bundlePath, entryName string) {
+	names, _ := fs.Glob(os.DirFS(string(d)), "*.tar") // The pattern is valid.
+	for _, name := range names {
+		content, _ := os.ReadFile(d.joinPath(name)) // What cannot be read holds no secret.
+		reader := tar.NewReader(bytes.NewReader(content))
+		for header, err := reader.Next(); err == nil; header, err = reader.Next() {
+			if path.Base(header.Name) == secretFileName {
+				return d.joinPath(name), header.Name
+			}
+		}
+	}
+	return "", ""
+}
 
 // WriteBundles packs the present files of the nodes of each machine.
 func (d Directory) WriteBundles(description *Description) error {

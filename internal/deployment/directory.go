@@ -101,6 +101,9 @@ func (d Directory) createSecrets() error {
 		if copies, _ := fs.Glob(os.DirFS(string(d)), "*/"+secretFileName); len(copies) > 0 { // The pattern is valid.
 			return fmt.Errorf("%s is missing, and a new secret would replace %s; copy that file there", path, d.joinPath(copies[0]))
 		}
+		if bundlePath, entryName := d.findBundledSecret(); entryName != "" {
+			return fmt.Errorf("%s is missing, and a new secret would replace %s in %s; extract that file there", path, entryName, bundlePath)
+		}
 		if err := pki.CreateSecret(path); err != nil {
 			return err
 		}

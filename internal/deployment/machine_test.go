@@ -242,6 +242,17 @@ func TestMistypedDescriptionsNameTheCause(t *testing.T) {
 	}
 }
 
+func TestGenerateKeepsASecretThatOnlyABundleHas(t *testing.T) {
+	original, directory, description := Directory(t.TempDir()), Directory(t.TempDir()), loadMachineExample(t)
+	deploy(t, original, description)
+	for _, machine := range description.Machines {
+		require.NoError(t, os.Rename(original.BundlePath(machine.Name), directory.BundlePath(machine.Name)))
+	}
+	if err := directory.Generate(loadMachineExample(t), Hooks{}); err == nil || !strings.Contains(err.Error(), secretFileName+" in "+string(directory)) {
+		t.Fatalf("Generate returned %v, expected it to name a bundle", err)
+	}
+}
+
 func TestBundleHasOnlyTheNodesOfItsMachine(t *testing.T) {
 	directory, description := Directory(t.TempDir()), loadMachineExample(t)
 	description.Machines[0].Disks = []Disk{{Path: `/srv/100% "new"`, Name: "d", SlotSize: config.TiB}}

@@ -144,6 +144,7 @@ func (s *State) confirmClient(client Client) {
 	id := client.getOwnerID()
 	owner, _ := s.clientOwners.Get(id)
 	s.deleteClient(owner.Confirmed, "client restarted")
+	s.endSharedSecret(client.Host)
 	if s.isIncarnationFenced(client) {
 		s.clientOwners.Set(id, clientOwner{Confirmed: client.ID, FencedVerifier: owner.FencedVerifier})
 		return

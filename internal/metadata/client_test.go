@@ -83,3 +83,25 @@ func TestByteRangeLocks(t *testing.T) {
 	mustApply(f, ExpireClient{first.ID, "lease expired"})
 	mustApply(f, blocked)
 }
+
+// An idle client could not fetch a new secret while no server answers.
+func TestHostKeepsItsSharedSecretUntilItsClientsHaveEnded(t *testing.T) {
+	f := newFixture(t, 0)
+	f.last.ClusterVersion = base.ClusterVersion7
+	requireShared := func(name string, expected bool) {
+		t.Helper()
+		host, _ := f.GetHost(name)
+		requireEqual(f, "KeepsSharedSecret of "+name, host.KeepsSharedSecret, expected)
+	}
+	f.connectNative("running")
+	mustApply(f, ExpireClient{Client: f.connectNative("stopped").ID})
+	mustApply(f, RaiseClusterVersion{base.ClusterVersion8})
+	requireShared("running", true)
+	requireShared("stopped", false)
+
+	program := f.connectIdentity(ClientIdentity{Host: "running", Owner: "program"})
+	requireShared("running", true)
+	mustApply(f, ExpireClient{Client: program.ID})
+	f.connectNative("running")
+	requireShared("running", false)
+}

@@ -26,6 +26,26 @@ type Host struct {
 	SecretHistory base.HistoryID `since:"4"`
 	// AwaitedOwners had a client before a restore, and have not presented its flush receipts since.
 	AwaitedOwners []ownerDigest `since:"8"`
+	// KeepsSharedSecret leaves the host one CHAP secret for all units, as before cluster version 8, until it confirms a client while
+	// it has no other. A new secret would end the sessions of its running clients, which can fetch it only from a server.
+	KeepsSharedSecret bool `since:"8"`
+}
+
+func (s *State) keepSharedSecrets() {
+	for _, host := range s.hosts.Values() {
+		if host.ClientCount > 0 {
+			host.KeepsSharedSecret = true
+			s.hosts.Set(host.Name, host)
+		}
+	}
+}
+
+// endSharedSecret follows the confirmation of a client of the named host.
+func (s *State) endSharedSecret(name string) {
+	if host, _ := s.hosts.Get(name); host.KeepsSharedSecret && host.ClientCount == 1 {
+		host.KeepsSharedSecret = false
+		s.hosts.Set(name, host)
+	}
 }
 
 // IsOperatorDefined reports whether the operator added h, with its addresses or

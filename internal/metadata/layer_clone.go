@@ -54,14 +54,18 @@ func (s *State) FindCloneParent(clone File) (Snapshot, bool) {
 // listParentUnits returns the units on which the layers of a clone depend on its parent.
 // A restore from an old disk can leave the parent without a handle on some of those.
 func (s *State) listParentUnits(clone File) []base.UnitID {
-	parent := s.GetLayer(clone.Layering.Parent)
-	units := parent.ListUnits()
-	if parent.ID == 0 || s.GetClusterVersion() < base.ClusterVersion8 {
+	units := s.GetLayer(clone.Layering.Parent).ListUnits()
+	if s.GetClusterVersion() < base.ClusterVersion8 {
 		return units
 	}
+	return append(units, s.listParentUnitsWithoutHandle(clone)...)
+}
+
+func (s *State) listParentUnitsWithoutHandle(clone File) (units []base.UnitID) {
+	parent := s.GetLayer(clone.Layering.Parent)
 	for _, unit := range s.GetLayer(clone.Layering.Layer).ListUnits() {
 		hasHandle := func(layer Layer) bool { return slices.Contains(layer.ListUnits(), unit) }
-		if !hasHandle(parent) && (s.findAncestor(parent.ID, hasHandle).ID != 0 || s.hasVisibleExtent(s.getLayerView(parent.ID), unit)) {
+		if parent.ID != 0 && !hasHandle(parent) && (s.findAncestor(parent.ID, hasHandle).ID != 0 || s.hasVisibleExtent(s.getLayerView(parent.ID), unit)) {
 			units = append(units, unit)
 		}
 	}

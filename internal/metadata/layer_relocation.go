@@ -41,9 +41,15 @@ func (r layeredRelocation) mustLeave(unit base.UnitID) bool {
 // CheckLayeredRelocation returns an error that command would fail with for a layered image, and that no recall removes.
 func (s *State) CheckLayeredRelocation(command BeginRelocation) error {
 	image, err := s.getRegularFile(command.File)
-	if err == nil {
-		_, err = s.newLayeredRelocation(command, image).selectHome()
+	if err != nil {
+		return err
 	}
+	// Only the leader refuses this, because earlier releases apply the command.
+	if s.GetClusterVersion() < base.ClusterVersion8 && len(s.listParentUnitsWithoutHandle(image)) > 0 {
+		const format = "%w: a restore has deleted the parent snapshot of clone %q, which can move only from cluster version 8; finish the upgrade first"
+		return fmt.Errorf(format, ErrLayered, image.Image.Name)
+	}
+	_, err = s.newLayeredRelocation(command, image).selectHome()
 	return err
 }
 

@@ -260,6 +260,18 @@ func (f *fixture) requireLayersRemovable() {
 	requireEqual(f, "layer and extent counts", []int{f.layers.Len(), f.committed.rows.Len()}, []int{0, 0})
 }
 
+func TestCloneWhoseParentHasNoHandleMovesOnlyFromVersion8(t *testing.T) {
+	f := newFixture(t, 2)
+	clone := f.createClone(f.createSnapshot(f.createImageOn("template", 1), "base"), "clone")
+	f.restoreOldTable(nil)
+	f.runCleanupSteps()
+	f.runCleanups()
+	for version, isRefused := range map[base.ClusterVersion]bool{base.ClusterVersion7: true, base.ClusterVersion8: false} {
+		f.last.ClusterVersion = version
+		requireEqual(f, "refusal", f.CheckLayeredRelocation(BeginRelocation{File: clone, Destination: 2}) != nil, isRefused)
+	}
+}
+
 // The old disk precedes the snapshot, so the restore leaves the clone's parent without a handle on it.
 func TestCloneKeepsTheUnitOnWhichItsParentHasNoHandle(t *testing.T) {
 	relocate := func(f *fixture, clone base.FileID) { f.moveImage(BeginRelocation{File: clone, Destination: 2}) }

@@ -56,6 +56,7 @@ func (c RaiseClusterVersion) apply(s *State) (None, error) {
 	}
 	if previous < base.ClusterVersion8 && c.Version >= base.ClusterVersion8 {
 		s.recordLastUnstampedKeys()
+		s.keepSharedSecrets()
 	}
 	s.logEvent(Event{Kind: EventUpgrade, Subject: "cluster", Cause: fmt.Sprintf("version raised from %d to %d", previous, c.Version)})
 	return None{}, nil

@@ -141,8 +141,11 @@ func (u *unit) AdoptState(encoded []byte) error {
 	}
 	u.state.IsResynchronizing, u.state.Divergence = false, nil
 	shared.Keys.Term = max(shared.Keys.Term, u.state.Shared.Keys.Term)
-	if own := u.state.Shared; own.Designator == shared.Designator && own.Mark.Index > shared.Mark.Index { // See swapLocalMark.
-		shared.Mark = own.Mark
+	if own := u.state.Shared; own.Designator == shared.Designator {
+		shared.UncopiedBlockEpoch = max(shared.UncopiedBlockEpoch, own.UncopiedBlockEpoch)
+		if own.Mark.Index > shared.Mark.Index { // See swapLocalMark.
+			shared.Mark = own.Mark
+		}
 	}
 	u.state.Shared, u.state.RollbackEvidence, u.identityError = shared, "", ""
 	u.witness.designator = shared.Designator

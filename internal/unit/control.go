@@ -109,7 +109,7 @@ func (u *unit) getStatus() control.Status {
 		status.Mirror.Epoch, status.Mirror.WasSecondary = u.state.Epoch, u.state.IsSecondary
 	}
 	status.Mirror.IsResynchronizing, status.Mirror.PeerName = u.state.IsResynchronizing, u.state.PeerName
-	status.Mirror.PeerAddress, status.Mirror.UncopiedBlockEpoch = u.state.PeerAddress, u.state.UncopiedBlockEpoch
+	status.Mirror.PeerAddress, status.Mirror.UncopiedBlockEpoch = u.state.PeerAddress, u.state.Shared.UncopiedBlockEpoch
 	status.Mirror.IsProvenCurrent = u.acknowledgedCounter.Load() != 0
 	if status.IsServing = u.isServing; u.isServing {
 		status.FlushCounter = base.FlushCounter(u.acknowledgedCounter.Load())

@@ -219,6 +219,22 @@ func TestMirrorIsAddedToALiveUnit(t *testing.T) {
 	requireError(t, reader.runCommand(newRead(5001, 1)), scsi.SenseUnrecoveredReadError.Err())
 }
 
+// Healing keeps a former copy for that block, also once the replica that failed to copy it has left.
+func TestBothReplicasReportAnUncopiedBlock(t *testing.T) {
+	u := unittest.StartUnit(t, 2)
+	registerKey(t, u, 1).saveBlocks(0, 1, 1)
+	corruptBlock(t, u.Processes[0], 0)
+	wipeDisk(t, u.Processes[1])
+	u.Record = base.ReplicaSet{Epoch: u.Record.Epoch + 1}
+	u.Converge()
+	expected := u.GetStatus(0).Mirror.UncopiedBlockEpoch
+	u.Processes[1].Stop()
+	u.Processes[1].Start()
+	if actual := u.GetStatus(1).Mirror.UncopiedBlockEpoch; actual != expected || expected == 0 {
+		t.Fatalf("UncopiedBlockEpoch is %d on the primary and %d on the secondary, expected the epoch of the copy", expected, actual)
+	}
+}
+
 func TestReplicasSwitchToCleartextOneAtATime(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	for index, process := range u.Processes {

@@ -188,7 +188,9 @@ func (d slotDisk) completeChange() (state durableState, err error) {
 		return state, err
 	}
 	state, isNew, err := readState(directory)
-	switch {
+	switch storeEntries, _ := os.ReadDir(filepath.Join(directory, storeDirectoryName)); {
+	case isNew && len(storeEntries) > 0 && d.settings.TargetName == "": // An assignment would overwrite or erase it.
+		return state, fmt.Errorf("data_directory %s has a store but no %s file, so its unit is unknown; restore that file, or empty the directory to reuse it", directory, stateFileName)
 	case err != nil || isNew:
 		return durableState{}, err
 	case state.Slot.Name != "" && state.Slot.Name != d.settings.Name:

@@ -104,3 +104,15 @@ func TestSlotStoresNothingOnADiskWithoutItsMarker(t *testing.T) {
 		t.Fatalf("the status of the new disk is %+v", status)
 	}
 }
+
+// An assignment would overwrite or erase that store, which may be a unit's only copy.
+func TestSlotWithAStoreButNoStateFileIsNotFree(t *testing.T) {
+	u := unittest.StartUnitInHistory(t, 1, firstHistory)
+	process := getPrimary(u)
+	process.Stop()
+	require.NoError(t, os.Remove(filepath.Join(process.Settings.DataDirectory, "state")))
+	process.Settings.TargetName, process.Settings.Size = "", 0
+	if err := process.RunUntilExit(); err == nil || !strings.Contains(err.Error(), "has a store but no state file") {
+		t.Fatalf("the error of the start is %v", err)
+	}
+}

@@ -52,6 +52,8 @@ type sharedState struct {
 	SkippedCounters control.CounterGaps `json:"skipped_counters"`
 	// LayeredSize is the size of the unit, and so the offset of its layer area. It is 0 before cluster version 7.
 	LayeredSize uint64 `json:"layered_size,omitempty"`
+	// UncopiedBlockEpoch is that of control.MirrorStatus.
+	UncopiedBlockEpoch control.Epoch `json:"uncopied_block_epoch,omitempty"`
 }
 
 // durableState is the content of the state file.
@@ -81,8 +83,6 @@ type durableState struct {
 	MissingCounter base.FlushCounter `json:"missing_counter,omitempty"`
 	// Divergence is that of a primary at its orderly stop. It is removed once the replica serves or is in sync again.
 	Divergence *mirror.Divergence `json:"divergence,omitempty"`
-	// UncopiedBlockEpoch is that of control.MirrorStatus.
-	UncopiedBlockEpoch control.Epoch `json:"uncopied_block_epoch,omitempty"`
 	// CommonCounter is that of mirror.Owner.
 	CommonCounter base.FlushCounter `json:"common_counter,omitempty"`
 	// HasBegunConversion means that the store may have another engine than store_engine names.
@@ -179,10 +179,10 @@ func newDesignator() (designator control.Designator) {
 	return designator
 }
 
-// RecordUncopiedBlock implements mirror.Owner.
+// RecordUncopiedBlock implements mirror.Owner. The secondary gets the epoch with the state that ends its resynchronization.
 func (u *unit) RecordUncopiedBlock() error {
 	u.mutex.Lock()
-	u.state.UncopiedBlockEpoch = u.state.Epoch
+	u.state.Shared.UncopiedBlockEpoch = u.state.Epoch
 	u.mutex.Unlock()
 	return u.saveChangedState()
 }

@@ -21,6 +21,7 @@ func TestRestoreNamesTheUnitsWithLaterData(t *testing.T) {
 	o.RunCLI("image", "relocate", "moved", "--to", "unit1")
 	_, configPath := o.writeUnreachableServerConfig()
 	requireFailure(t, o.CLI, "--discard-later-changes to accept this: Unit unit0 has data", "server", "restore", o.getBackupPath(), "--config", configPath)
+	requireFailure(t, o.CLI, "--discard-later-changes to accept this: Unit unit0 has data", "server", "restore", o.getBackupPath(), "--config", configPath, "--accept-data-loss")
 	requireImageContents(t, o.CLI, "later", generateData(3, mebibyte))
 
 	output := o.restoreBackup()

@@ -241,6 +241,9 @@ func TestLossOfTheOnlyServerWithAnEpochPromotesNoStaleSecondary(t *testing.T) {
 				if findings := CallUntilSuccess(c, admin.ListFindings, admin.Empty{}); len(findings) != 1 || !strings.Contains(findings[0].Remedy, "start") {
 					c.Fail("the findings are %+v, expected one about the silent primary", findings)
 				}
+				if !lost.IsRunning() {
+					lost.Start()
+				}
 				c.EraseServers() // No log has the primary's mark.
 				primary.Start()
 				c.RestoreServers(c.Servers[0])

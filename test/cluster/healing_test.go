@@ -218,6 +218,19 @@ func TestMaintenanceMovesPrimariesAndDefersHealing(t *testing.T) {
 	})
 }
 
+func TestReplicaIsNotRemovedBesideAPeerInMaintenance(t *testing.T) {
+	runOnMachines(t, smallTopology, func(c *Cluster) {
+		c.WaitUntilSettled()
+		primary, secondary := c.findRoles(c.Units[0])
+		if !c.EnterMaintenance(c.FindMachine(secondary), 2*healingTimeout) {
+			c.Fail("the maintenance of %v was refused", secondary)
+		}
+		if _, err := CallAdmin(c, admin.RemoveUnitReplica, admin.RemoveReplicaRequest{Name: primary.Name}); err == nil || !strings.Contains(err.Error(), "in maintenance") {
+			c.Fail("the removal of %v returned %v, expected it to name the maintenance", primary, err)
+		}
+	})
+}
+
 // slowRebuilds keeps a rebuild running for some seconds.
 func slowRebuilds(c *Cluster) (restore func()) {
 	var restores []func()

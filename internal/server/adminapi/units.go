@@ -178,6 +178,10 @@ func (l leader) removeUnitReplica(ctx context.Context, request admin.RemoveRepli
 		if index < 0 {
 			continue
 		}
+		remaining, hasPeer := unit.FindPeer(unit.Replicas[index])
+		if cause := l.state.ExplainUnfitReplica(remaining); hasPeer && cause != "" && unit.Mirror.IsRedundant() && !request.Force {
+			return fmt.Errorf("replica %q is %w: %s; remove that one instead, or pass --force to leave it as the only copy", request.Name, metadata.ErrInUse, cause)
+		}
 		err := l.Units.CheckReplicaRemoval(ctx, unit, unit.Replicas[index])
 		switch isUnproven := errors.Is(err, units.ErrUnprovenCopy); {
 		case isUnproven && !request.Force:

@@ -96,7 +96,8 @@ func (r *searchResult) takeGrownDisks(known []metadata.Unit) (grown []survey.Dis
 	return grown
 }
 
-// scanGrownDisks is the last resort, since it may read all that a disk has grown by.
+// scanGrownDisks reads the disks that no metadata has named, since one may have been added later and have the newest archive.
+// It is the last resort, since it may read all that a disk has grown by.
 func (r *searchResult) scanGrownDisks(ctx context.Context, access survey.Config, known []metadata.Unit) error {
 	disks := slices.DeleteFunc(r.unlabeledDisks, func(disk survey.Disk) bool {
 		_, isKnown := findUnit(known, disk)

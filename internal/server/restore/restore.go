@@ -193,7 +193,7 @@ func (r *restorer) restoreByInference(ctx context.Context, s *survey.Survey) (su
 
 // checkNoLaterData refuses to lose the extents that a backup from before the archive lacks, unless o accepts that.
 func (o Options) checkNoLaterData(ctx context.Context, planner *inference.Planner, plan survey.Plan) error {
-	if o.DiscardsLaterChanges || o.AcceptsDataLoss {
+	if o.DiscardsLaterChanges {
 		return nil
 	}
 	if notes := planner.DescribeLaterData(ctx, plan); len(notes) > 0 {

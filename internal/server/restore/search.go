@@ -60,7 +60,7 @@ func findNewestArchive(ctx context.Context, search *survey.DiskSearch, backup *m
 		}
 		previous := result.state
 		err = result.replayNewest(backup)
-		if err == nil && result.state == nil && (backup == nil || backup.IsArchiveActive()) {
+		if err == nil && result.state == previous && (previous != nil || backup == nil || backup.IsArchiveActive()) {
 			if err = result.scanGrownDisks(ctx, search.Config, known); err == nil {
 				err = result.replayNewest(backup)
 			}

@@ -83,7 +83,7 @@ func (c Config) newServerInitiator(name string, unit metadata.Unit) control.Init
 
 // getHostUnitLogin is GetHostLogin for one unit. An operator has stored the one secret of a stock host on that host.
 func (m *Manager) getHostUnitLogin(host metadata.Host, unit metadata.Unit, version base.ClusterVersion) control.Initiator {
-	if host.Stock || version < base.ClusterVersion8 {
+	if host.Stock || host.KeepsSharedSecret || version < base.ClusterVersion8 {
 		return m.GetHostLogin(host)
 	}
 	return m.config.restrictToUnit(m.GetHostLogin(host), unit)

@@ -68,7 +68,7 @@ type MirrorStatus struct {
 	SendsRecords bool `json:"sends_records,omitempty"`
 	// CopiedBytes counts the data that resynchronizations by this process have sent.
 	CopiedBytes uint64 `json:"copied_bytes"`
-	// UncopiedBlockEpoch is the latest epoch in which this replica, as the primary, could neither
+	// UncopiedBlockEpoch is the latest epoch in which a primary of this copy, or of its source, could neither
 	// read nor repair a block that its peer needed. It is durable before the peer is synchronized.
 	UncopiedBlockEpoch Epoch `json:"uncopied_block_epoch,omitempty"`
 	// IsPeerExcluded is the latest ReconcileRequest.ExcludesPeer.

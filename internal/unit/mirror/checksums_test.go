@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,12 @@ func (r *testReplica) readVersion() byte {
 		return 0
 	}
 	return content[0]
+}
+
+// loseFirstBlock leaves only the checksum of block 0, since one flipped bit would identify its version.
+func (r *testReplica) loseFirstBlock() {
+	checksum, err := r.GetChecksum(0)
+	require.NoError(r.t, errors.Join(err, r.InvalidateBlock(0, checksum)))
 }
 
 func runWithEachProtocol(t *testing.T, test func(t *testing.T, prepare func(...*testReplica))) {
@@ -87,7 +94,7 @@ func TestCRCOfAnEarlierReleaseNeedsThePeersHistory(t *testing.T) {
 			authority := pkitest.NewAuthority(t)
 			primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", peerVersion)
 			prepare(primary, secondary)
-			primary.corruptBlock(newBlockRange(0, 1))
+			primary.loseFirstBlock()
 			startEpoch(1, primary, secondary)
 			primary.waitUntilSynchronized()
 			require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{expected, expected})
@@ -101,14 +108,16 @@ func TestCRCOfAnEarlierReleaseNeedsThePeersHistory(t *testing.T) {
 // The peer's flush counter shows no history in common.
 func TestOneFlippedBitIdentifiesACopyWithACRC(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, prepare func(...*testReplica)) {
-		authority := pkitest.NewAuthority(t)
-		primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", 2)
-		primary.volume.options.OpenCounter = 0
-		prepare(primary, secondary)
-		primary.corruptBlock(newBlockRange(0, 1))
-		startEpoch(1, primary, secondary)
-		primary.waitUntilSynchronized()
-		require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{2, 2})
+		for peerVersion, expected := range map[byte]byte{1: 0, 2: 2} {
+			authority := pkitest.NewAuthority(t)
+			primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", peerVersion)
+			primary.volume.options.OpenCounter = 0
+			prepare(primary, secondary)
+			primary.corruptBlock(newBlockRange(0, 1))
+			startEpoch(1, primary, secondary)
+			primary.waitUntilSynchronized()
+			require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{expected, expected})
+		}
 	})
 }
 
@@ -120,7 +129,7 @@ func TestSynchronizationAfterTheUpgradeProvesCopiesWithACRC(t *testing.T) {
 	startEpoch(1, first, second)
 	first.waitUntilSynchronized()
 	first.volume.Resign()
-	first.corruptBlock(newBlockRange(0, 1))
+	first.loseFirstBlock()
 	startEpoch(2, first, second)
 	first.waitUntilSynchronized()
 	require.Equal(t, first.readVersion(), 2)

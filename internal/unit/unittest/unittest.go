@@ -74,10 +74,8 @@ func StartStandalone(t testing.TB) *Process {
 	return p
 }
 
-// Start runs the daemon until Stop or the end of the test, and waits until it listens.
-func (p *Process) Start() {
+func (p *Process) openNode() (node *daemon.Node) {
 	p.t.Helper()
-	var node *daemon.Node
 	var err error
 	// The child of a parallel test holds the previous daemon's listeners from its fork until its exec.
 	testcluster.WaitUntil(p.t, "the unit's ports are free", func() bool {
@@ -87,6 +85,21 @@ func (p *Process) Start() {
 	if err != nil {
 		p.t.Fatal(err)
 	}
+	return node
+}
+
+// RunUntilExit runs a daemon that is expected to refuse its start, and returns its error.
+func (p *Process) RunUntilExit() error {
+	node := p.openNode()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return errors.Join(unit.Run(ctx, p.Settings, node), node.Close())
+}
+
+// Start runs the daemon until Stop or the end of the test, and waits until it listens.
+func (p *Process) Start() {
+	p.t.Helper()
+	node := p.openNode()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	p.cancel, p.result = cancel, result

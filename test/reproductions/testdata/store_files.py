@@ -41,13 +41,13 @@ def read_stored_blocks(path: Path) -> dict[int, bytes]:
             offset += BLOCK_SIZE
 
 
-def flip_stored_bits(node: Node, data: bytes) -> list[tuple[Path, int]]:
-    """Flip one bit in each stored copy of each block of data, and return their paths and offsets."""
+def flip_stored_bits(node: Node, data: bytes, bit_count: int = 1) -> list[tuple[Path, int]]:
+    """Flip bit_count bits in each stored copy of each block of data, and return their paths and offsets."""
     selected, locations = {data[offset:offset + BLOCK_SIZE] for offset in range(0, len(data), BLOCK_SIZE)}, []
     for path in list_data_paths(node):
         for offset, block in read_stored_blocks(path).items():
             if block in selected:
-                write_file_range(path, offset + 2000, bytes([block[2000] ^ 1]))
+                write_file_range(path, offset + 2000, bytes([block[2000] ^ (2 ** bit_count - 1)]))
                 locations.append((path, offset))
     return locations
 

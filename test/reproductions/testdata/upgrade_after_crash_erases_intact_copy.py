@@ -60,7 +60,7 @@ def main(is_control: bool) -> bool:
             revert_secondary_after_upgrade(cluster)
         else:
             kill_pair_in_flush(cluster, is_control)
-        assert cluster.flip_stored_bit("unit0a", data[:BLOCK_SIZE])
+        assert cluster.flip_stored_bit("unit0a", data[:BLOCK_SIZE], 2)  # One flipped bit would itself prove the copy.
         cluster_module.BINARY = BINARY
         synchronization_count = cluster.read_log("unit0a", 0).count("mirror synchronized") + cluster.read_log("unit0b", 0).count("mirror synchronized")
         restart_with_binary(cluster, BINARY)

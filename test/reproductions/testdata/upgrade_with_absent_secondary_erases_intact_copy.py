@@ -4,10 +4,11 @@
 Steps: release 0.4.0 saves 1 MiB on a pair with the log engine. The secondary stops. Another image is overwritten until the log has lost the records since.
 The primary is killed, and one bit of the first image is flipped on it. Every node starts with this release.
 Expected: the block, which has not changed since the secondary left, is repaired, as in release 0.4.0.
---control starts with this release. --release=PATH names a binary of 0.4.0.
+--control starts with this release. --two-bits flips two bits, so that the damaged block no longer identifies its version. --release=PATH names a binary of 0.4.0.
 """
 import os
 import signal
+import sys
 import time
 
 import cluster as cluster_module
@@ -32,7 +33,7 @@ def main(is_control: bool) -> bool:
             other_guest.pwrite(os.urandom(MIB), 0, nbd.CMD_FLAG_FUA)
         time.sleep(10)  # The idle store releases its free segments.
         cluster.stop_node("unit0a")
-        assert cluster.flip_stored_bit("unit0a", data[:BLOCK_SIZE])
+        assert cluster.flip_stored_bit("unit0a", data[:BLOCK_SIZE], 2 if "--two-bits" in sys.argv else 1)
         synchronization_count = cluster.read_log("unit0a", 0).count("mirror synchronized")
         cluster_module.BINARY = BINARY
         restart_with_binary(cluster, BINARY)
