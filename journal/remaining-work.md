@@ -14,9 +14,6 @@ None of these is built.
 
 | Bug | Proposal |
 |---|---|
-| `revert_and_empty_disk_promote_stale_replica` | Count a server that has rejoined from an empty disk only after the marks of the peer, or of over half of the replicas, were compared |
-| `failover_waits_for_silent_server --five-servers` | With one of five voters silent, each committed entry is on a voter that was not reverted |
-| `version_rise_stalls_idle_guest_without_servers` | Keep the former CHAP secret for keys from before the rise |
 | `stopped_slot_log_gives_neighbor_enospc` | Bound a store's log and data by 1.25 times its unit's size |
 
 The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.
@@ -25,11 +22,8 @@ The fault model's entries on a request that outlives its source, on 0.3.0's shar
 
 Model testers saw or read these, and had no time to script them.
 
-- `init` may overwrite a secret that survives only in a machine's bundle.
-- `--accept-data-loss` for one loss also skips the refusal of later data. The scan for labels is skipped once any archive is readable, which can miss a later, grown unit.
 - With `--old-replica`, two random restores did not recognize the disk as old, and named no image. Servers that were lost within 2 s of a restore with `--discard-later-changes` left no readable archive, twice.
-- `unit remove-replica` may ignore the maintenance of the peer. A slot that has lost only its state file may be assigned with its old store. A layered relocation checks for a degraded destination only at its start.
-- A former primary's disk with a higher flush counter may keep `CommonCounter` valid.
+- A layered relocation checks for a degraded destination only at its start.
 - Removing one hard link of a shared image skips the check of its users. `newFetchCall` applies a size without a check of the replies' order. `resendGuard` copies scattered writes without a bound.
 - A third-party rollback may hide the writes of the second before a key has its stamp slot. A failed `LogInAhead` is repeated only by a request.
 - `image diff` of 0.4.0 hung at cluster version 8, instead of failing.

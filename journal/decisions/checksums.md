@@ -34,12 +34,15 @@ An entry does not say which function it has, so an upgraded store tries both: re
 which is when replicas are out of sync. Refusing every CRC as proof was rejected too: the comparison after a replica's upgrade would lose each corrupt block that it finds.
 
 A CRC therefore counts together with the peer's history. An entry with a CRC has not changed since the store got its key, so a peer that has been in sync since then has had that version.
-The replica records the flush counter of that moment, and forgets it when it sees a peer with a lower one. That alone lost intact copies after a crash, so the log engine also searches its records for a later change.
+The replica records the flush counter of that moment, and forgets it when it sees a peer with a lower one, or one of another history. That alone lost intact copies after a crash, so the log engine also searches its records for a later change.
 
 What remains, for blocks that an earlier release wrote:
 
 - After a crash, the replicas can differ in an *unflushed* write of that block with the same CRC. If the block is corrupt before the resynchronization reaches it, the repair takes the peer's side. No saved write is lost.
-- A corrupt block is not repaired from a peer that is behind for an unknown time, such as an old disk whose last flush has left the log. The peer saves its copy in `unproven-blocks`.
+- A block with more than one flipped bit is not repaired from a peer that is behind for an unknown time, such as an old disk whose last flush has left the log. The peer saves its copy in `unproven-blocks`.
+  No rule can repair it in general. Take two runs, in one of which the block got a second version with the same CRC after the peer left. In both the cleaner then moves it, the records leave the log, and the sectors in which the versions differ are zeroed.
+  Both disks are then equal in the two runs, and the copy is current in only one. The data cannot show that a block has a CRC trailer either: ext4 seeds it for each inode, and every block fits some seed.
+  The header of a write that the cleaner has not moved would date some blocks. That needs a counter at which the peer last had everything, and a new message; it was not built.
 - While the primary runs 0.4.0, a secondary that cannot read its copy keeps it if the CRCs are equal.
 - The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
 - If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more. Beyond that it needs a mirror's stored checksums as a hint. Rehashing a region at its first overwrite would end this limit, for a read of 1 MiB each.

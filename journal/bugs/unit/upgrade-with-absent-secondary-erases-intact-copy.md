@@ -1,4 +1,4 @@
-# An upgrade with an absent secondary erases its intact copy (open)
+# An upgrade with an absent secondary erases its intact copy (partly open)
 
 Found by a model tester.
 
@@ -7,8 +7,10 @@ The resynchronization invalidated the secondary's copy. Release 0.4.0 repairs th
 
 **Cause.** The block has only a CRC, and nothing shows that it has not changed since the secondary's last flush.
 
-**Why it is open.** If the block is unreadable and its records are gone, the primary sees exactly what it sees in [the repair that reverted a block](repair-reverts-block-with-crc-trailer.md): a copy with the same CRC. So the secondary saves its copy in `unproven-blocks`.
-Two partial fixes were judged, and not built. A surviving header of the block's write would date it, but the cleaner drops those, and an interrupted resynchronization leaves the peer a counter that it has not earned; the secondary would have to record when it last had everything.
-A comparison with the damaged bytes would cover only flipped bits.
+**Fix.** The damaged bytes are evidence too. A copy counts if it has the CRC and differs from them in one bit: two versions with one CRC differ in at least 4.
 
-**Test.** The script `upgrade_with_absent_secondary_erases_intact_copy`, as an expected failure.
+**Cost.** One more read of a corrupt block.
+
+**What stays open.** Larger damage; the secondary then saves its copy in `unproven-blocks`. [The decision](../../decisions/checksums.md#older-blocks) has the proof that no rule can repair it in general.
+
+**Test.** `TestOneFlippedBitIdentifiesACopyWithACRC`, and the script `upgrade_with_absent_secondary_erases_intact_copy`. Its `--two-bits` is an expected failure.
