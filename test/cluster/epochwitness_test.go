@@ -227,7 +227,9 @@ func TestLossOfTheOnlyServerWithAnEpochPromotesNoStaleSecondary(t *testing.T) {
 			lost.Kill()
 			lost.Start()
 		},
-		"removal": func(c *Cluster, lost *Node) { CallUntilSuccess(c, admin.RemoveServer, admin.NameRequest{Name: lost.Name}) },
+		"removal": func(c *Cluster, lost *Node) {
+			CallUntilSuccess(c, admin.RemoveServer, admin.NameRequest{Name: lost.Name})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			MarkParallel(t)
