@@ -141,3 +141,8 @@ With 512 slots the hosts finished after 20, 20 and 71 s. Every run carried 9,750
 - **Trial handovers did harm,** and are [removed](decisions/slow-disks.md). All these runs had them.
 
 So 48 such pairs carry 98% of the rate for five minutes, with the changed workload, but nowhere near 10 ms. The p99 is ten times the probe's, over a run that is twenty times as long.
+
+## Fourth table: below the probe's saturation
+
+**The question.** The last probe had a p99 of 5.8 s, so it measured a saturated network. At what rate per pair does it keep its p99 under 20 ms, how close to it are we, and does that hold for enough pairs to carry 1.5 M?
+One machine has no links. Eight pairs give the rate, and the rate gives the size of the full run.

@@ -23,6 +23,8 @@ type primaryResult struct {
 	WritesPerSecond float64 `json:"saved_writes_per_s"`
 	P50Milliseconds float64 `json:"p50_ms"`
 	P99Milliseconds float64 `json:"p99_ms"`
+	// BucketCounts has the nonzero buckets of the load.Histogram. Summed over load machines, they give the quantiles of all requests.
+	BucketCounts map[int]uint64 `json:"bucket_counts"`
 }
 
 // runLoad returns a result for each address, and their sum under "all".
@@ -51,8 +53,15 @@ func runLoad(addresses []string, settings loadSettings) (map[string]primaryResul
 	}
 	results := map[string]primaryResult{}
 	for name, sum := range sums {
+		bucketCounts := map[int]uint64{}
+		for index, count := range sum.Buckets {
+			if count > 0 {
+				bucketCounts[index] = count
+			}
+		}
 		results[name] = primaryResult{
 			float64(sum.Count*writesPerRequest) / settings.duration.Seconds(), sum.GetQuantile(0.5).Seconds() * 1000, sum.GetQuantile(0.99).Seconds() * 1000,
+			bucketCounts,
 		}
 	}
 	return results, err
