@@ -146,3 +146,37 @@ So 48 such pairs carry 98% of the rate for five minutes, with the changed worklo
 
 **The question.** The last probe had a p99 of 5.8 s, so it measured a saturated network. At what rate per pair does it keep its p99 under 20 ms, how close to it are we, and does that hold for enough pairs to carry 1.5 M?
 One machine has no links. Eight pairs give the rate, and the rate gives the size of the full run.
+
+### A few pairs
+
+Commit c0c43413, on 37 machines of 2, 4 and 8 cores. The hypervisor took 4-69% of the time in which a machine had work, with a median of 34%. A machine kept its rank for minutes, and its size did not matter.
+
+| The probe's p99 in ms, one run of 8 s, at writes/s per pair | 5,000 | 10,000 | 20,000 | 30,000 | 40,000 | A closed loop saves |
+|---|--:|--:|--:|--:|--:|--:|
+| Four pairs of 4 cores | 42 | 29 | 37 | 1,107 | 1,443 | 52,000 |
+| Four pairs of 8 cores | 111 | 76 | 306 | 2,550 | 5,033 | 38,000 |
+
+**No rate keeps the probe under 20 ms on machines as they come.** A single pair does, up to 40,000/s, for as long as neither of its machines is stolen from.
+So we kept ten of the best machines, for two pairs, and alternated the probe with `curlew-peak` scaled to 12 hosts and 167 images. `image_zipf=0` made that as even as the probe. Each figure is a run of 7 s.
+
+| Per pair | The probe: p50, ms | Ours | The probe: p99, ms | Ours |
+|--:|---|---|---|---|
+| 5,000 | 6.6; 6.8; 6.1 | 8.7; 9.4; 6.4 | 30; 36; 13 | 208; 40; 29 |
+| 20,000 | 7.7; 9.2; 6.3 | 6.2; 10.5; 7.8 | 73; 83; 16 | 128; 178; 239 |
+| 40,000 | 9.2; 41; 10.1 | 14.0; 10.2; 12.6 | 604; 2,886; 327 | 1,661; 38; 210 |
+
+Two other series were discarded, because our script emptied the nodes while the benchmark still ran. The medians are level, and our p99 is 0.3-2.4 times the probe's by the middle run. Six further runs of 22-42 s at 20,000/s had 20-830 ms. We sampled their units every 100 ms, and the last one's sockets every 30 ms:
+
+- **Stolen time.** A pair flushed in 2-4 ms with none, and in 9-30 ms once one replica lost a third to a half of its time.
+- **The link stalls for about 200 ms,** every 10-40 s, also without steal. In the one stall that we traced, 3 MB were in the tunnel unacknowledged, and then came retransmissions. The secondary's window was open, and its disk was nearly idle.
+- Wrong guess: BBR's probe for the round-trip time, which also takes 200 ms. Reno on the replicas had the same stalls, and a p99 of 133 and 51 ms against 178 and 20.
+
+### The preset cannot be carried over these links
+
+The generator gives an image at most 24 of its host's 64 slots, and a sync holds one until it returns. A guest has one flush in flight, so two consecutive flushes cover at most 24 syncs.
+An image therefore saves at most **96 writes per flush**. The preset's seven hottest images need 20,000/s each, which is a flush of 4.8 ms. The probe's fastest median was 4.9 ms, at a light load.
+Each of those images has 1.3% of all syncs, so the backlog of any one is the p99. With flushes of 10 ms, 17 images with 19% of the writes fall behind for good.
+
+One image on the best pair saved 9,700, 11,300 and 11,600 writes/s, at 78-81 per flush. The probe with 12 requests in flight saved 14,300.
+Sending held writes at 32 KiB instead of 256 KiB overlaps them with the previous flush. It won 9 of 11 alternating runs, by 13,800 to 11,300 at the median, but always ran second while steal fell.
+The three quietest runs had 14,600, 14,100 and 13,400 against 13,300, 13,500 and 14,200. That gain is not shown, and it costs socket writes, so it was not kept.
