@@ -55,6 +55,11 @@ func (s Sense) Err() error { return &StatusError{StatusCheckCondition, s} }
 // IsReset reports a unit attention for a power-on, a reset or a lost nexus.
 func (s Sense) IsReset() bool { return s.Key == UnitAttention && s.Code>>8 == 0x29 }
 
+// ReportsAbortedCommands reports a reset, or COMMANDS CLEARED by another initiator or the device (SAM-5 §5.6).
+func (s Sense) ReportsAbortedCommands() bool {
+	return s.IsReset() || s.Key == UnitAttention && s.Code>>8 == 0x2f
+}
+
 // IsRejection reports whether err is the failure of one command for a cause that
 // neither a new session nor a short wait removes, such as a bad block or a full disk.
 // Every other error concerns the session, the reservation or a passing state of the target.

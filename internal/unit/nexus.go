@@ -69,10 +69,16 @@ func newNexus(u *unit, session *target.Session, designator control.Designator) *
 // Execute waits for the backlog outside the mutex, so that a fence does not wait for the disk or the mirror.
 func (n *nexus) Execute(tasks []target.Task) (hasPendingFlush bool) {
 	for len(tasks) > 0 {
-		n.runBatch(func() {
+		isAdmitted := n.runAdmitted(tasks, func() {
 			tasks = tasks[n.startTasks(tasks):]
 			hasPendingFlush = hasPendingFlush || n.hasPendingFlush
 		})
+		if !isAdmitted {
+			for index := range tasks {
+				n.session.Discard(&tasks[index])
+			}
+			return false
+		}
 		n.backlog.waitUntilAtMost(maxBacklogSize)
 	}
 	return hasPendingFlush

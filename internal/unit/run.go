@@ -140,7 +140,8 @@ func (u *unit) startServices(ctx context.Context, group *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
-	server := &target.Server{TargetName: u.settings.TargetName, Device: u, Logger: u.node.Logger, Gate: u.faults.hostGate}
+	const keepaliveInterval = 200 * time.Millisecond // Hosts and the leader end a session after 1.2 s of silence.
+	server := &target.Server{TargetName: u.settings.TargetName, Device: u, Logger: u.node.Logger, Gate: u.faults.hostGate, KeepaliveInterval: keepaliveInterval}
 	group.Go(func() error { server.Serve(ctx, listener); return nil })
 	group.Go(func() error { u.retryLogRecovery(ctx); return nil })
 	group.Go(func() error { u.scrubPeriodically(ctx); return nil })

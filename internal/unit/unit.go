@@ -40,6 +40,8 @@ type unit struct {
 	volume    *mirror.Volume
 	faults    *faultState
 	stop      context.CancelCauseFunc
+	// admittedBatches is the semaphore of runAdmitted.
+	admittedBatches chan struct{}
 
 	// acknowledgedCounter is the highest flush counter reported to anyone.
 	acknowledgedCounter *control.WitnessCounter
@@ -97,6 +99,8 @@ func openUnit(settings config.Unit, node *daemon.Node, simulatedDisk *ring.Simul
 		errorLog:  rate.Sometimes{Interval: time.Minute},
 		state:     state,
 		nexuses:   make(map[reservation.Nexus]*nexus),
+
+		admittedBatches: make(chan struct{}, maxAdmittedBatchCount),
 	}
 	err = u.openStore(store.Options{
 		Directory:  filepath.Join(settings.DataDirectory, storeDirectoryName),

@@ -16,7 +16,9 @@ import (
 
 const (
 	defaultLoginTimeout = 10 * time.Second
-	receiveBufferSize   = 64 << 10
+	// maxLoginDuration bounds a login that keepalives prolong.
+	maxLoginDuration  = 30 * time.Second
+	receiveBufferSize = 64 << 10
 )
 
 // CHAP is an initiator's credentials. The zero value logs in without authentication.
@@ -46,8 +48,8 @@ type Config struct {
 	// LeaderReceipt is the optional value of iscsi.KeyLeaderReceipt.
 	LeaderReceipt base.FlushReceipt
 	// SilenceTimeout ends a session whose target answers neither commands nor
-	// pings, and bounds the login at each portal. With 0, a session waits
-	// indefinitely and a login for 10 s.
+	// pings, and bounds the login at each portal, from its start or the target's last
+	// keepalive. With 0, a session waits indefinitely and a login for 10 s.
 	SilenceTimeout time.Duration
 	// Dial opens a connection. It defaults to net.Dialer.DialContext.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -74,9 +76,12 @@ func Login(ctx context.Context, config Config) (*Session, error) {
 }
 
 func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session, error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(config.SilenceTimeout, defaultLoginTimeout))
-	defer cancel()
-	conn, err := config.Dial(ctx, "tcp", portal)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout, startTime := cmp.Or(config.SilenceTimeout, defaultLoginTimeout), time.Now()
+	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
+	defer cancelDial()
+	conn, err := config.Dial(dialContext, "tcp", portal)
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +98,15 @@ func loginAtPortal(ctx context.Context, config *Config, portal string) (*Session
 	session.senderIdle.L = &session.mutex
 	r := &receiver{Session: session, reader: bufio.NewReaderSize(session.conn, receiveBufferSize)}
 
+	timer := time.AfterFunc(timeout-time.Since(startTime), func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	restartTimer := func() {
+		if time.Since(startTime) < maxLoginDuration {
+			timer.Reset(timeout)
+		}
+	}
 	stopWatching := context.AfterFunc(ctx, func() { conn.Close() })
-	err = (&negotiator{receiver: r, config: config}).negotiate(ctx)
+	err = (&negotiator{receiver: r, config: config, observeKeepalive: restartTimer}).negotiate(ctx)
 	if !stopWatching() {
 		err = context.Cause(ctx)
 	}

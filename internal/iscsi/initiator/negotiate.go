@@ -32,6 +32,8 @@ type negotiator struct {
 	*receiver
 	config *Config
 	stage  iscsi.Stage
+	// observeKeepalive is called for each empty, continued response, which a unit sends while the login waits for its disk or its mirror.
+	observeKeepalive func()
 	// sentKeys holds the keys of every request so far. Any other key from the target is its own proposal.
 	sentKeys iscsi.Text
 	// pendingAnswers go in the next request.
@@ -180,6 +182,9 @@ func (n *negotiator) exchange(next iscsi.Stage, request iscsi.Text) (iscsi.Text,
 	for err == nil && n.header.Flags()&iscsi.FlagContinue != 0 {
 		if len(data) > iscsi.MaxTextLength {
 			return nil, fmt.Errorf("login text exceeds %d bytes", iscsi.MaxTextLength)
+		}
+		if len(n.data) == 0 {
+			n.observeKeepalive()
 		}
 		err = n.exchangePDUs(next, nil)
 		data = append(data, n.data...)

@@ -151,6 +151,7 @@ func (r *receiver) findTask(hasStatus bool) (*Command, error) {
 		r.freeTags = append(r.freeTags, tag)
 		r.hasNeighbor = r.header.Flags()&iscsi.FlagNeighbor != 0
 		if !r.limits.isFencefsUnit {
+			r.probeTicks = 0
 			r.sequencer.complete(command, &r.waiting)
 			r.mustSend = r.mustSend || r.waiting.head != nil
 		}
@@ -173,7 +174,16 @@ func (r *receiver) handleResponse() error {
 	if sense == scsi.SenseReportedLUNsChanged && r.hasWritten {
 		return fmt.Errorf("the LUN may lead to another logical unit now: %v", sense)
 	}
+	if sense.ReportsAbortedCommands() && !r.limits.isFencefsUnit && r.countSentCommands() > 1 {
+		return fmt.Errorf("the target may have aborted other commands without a status: %v", sense)
+	}
 	return r.completeTask(sense)
+}
+
+func (s *Session) countSentCommands() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.tasks) - len(s.freeTags)
 }
 
 func (r *receiver) completeTask(sense scsi.Sense) error {

@@ -94,6 +94,7 @@ type Session struct {
 	hasNeighbor  bool // From the latest status.
 	isWatched    bool // A silence check is scheduled.
 	silentTicks  int
+	probeTicks   int                // Since the last status or probe.
 	progress     rawsocket.Progress // At the last silent tick from ticksUntilPing on.
 	err          error              // The first failure.
 	hasEnded     bool               // The receiver has taken the remaining commands.

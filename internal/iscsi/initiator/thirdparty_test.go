@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/scsi"
@@ -127,4 +128,36 @@ func TestOnlyARejectedFlushEndsTheSession(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The target drops the commands of its first 5 s, as after a reset with TAS = 0, and always answers pings.
+func TestSilentlyAbortedCommandEndsTheSession(t *testing.T) {
+	for sense, expected := range map[scsi.Sense]error{{}: nil, scsi.SenseLogicalUnitReset: ErrSessionLost, {Key: scsi.UnitAttention, Code: 0x2f00}: ErrSessionLost} {
+		synctest.Test(t, func(t *testing.T) {
+			session, target := logInToScriptedTarget(t, time.Second, "NotUnderstood")
+			target.maxCmdSN = 100
+			target.startCommand(session, newWrite(false))
+			write, startTime := <-target.requests, time.Now()
+			for request := range target.requests {
+				response, data := goodResponse, []byte(nil)
+				switch {
+				case time.Since(startTime) > time.Minute: // It was only slow.
+					target.sendPDU(goodResponse, write.getTaskTag(), nil)
+					session.Close()
+					continue
+				case request.header.Opcode() == iscsi.OpNOPOut:
+					response = iscsi.NewHeader(iscsi.OpNOPIn, iscsi.FlagFinal, 0)
+					response.Set(iscsi.FieldTransferTag, iscsi.ReservedTag)
+				case time.Since(startTime) < 5*time.Second && expected != nil:
+					continue
+				case expected != nil:
+					data = sense.AppendFixed([]byte{0, scsi.FixedSenseSize})
+					response = iscsi.NewHeader(iscsi.OpResponse, iscsi.FlagFinal, len(data))
+					response[3] = byte(scsi.StatusCheckCondition)
+				}
+				target.sendPDU(response, request.getTaskTag(), data)
+			}
+			target.expectResult(expected)
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/rawsocket"
+	"github.com/fencefs/fencefs/internal/scsi"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// that was itself paused does not drop a healthy session on waking.
 	ticksUntilPing    = 2
 	ticksUntilTimeout = 5
+	// probeInterval is the time without a status after which a third-party target is asked for a unit attention.
+	probeInterval = 2 * time.Second
 	// pingTag is a task tag that no command can have.
 	pingTag = iscsi.ReservedTag - 1
 )
@@ -51,15 +54,28 @@ func (s *Session) checkSilence() {
 	if silentTicks == ticksUntilPing {
 		s.replies = append(s.replies, newNOPOut(s.lun, pingTag, iscsi.ReservedTag))
 	}
+	hasProbe := s.enqueueDueProbeLocked()
 	s.watchLocked()
 	s.mutex.Unlock()
 
-	switch silentTicks {
-	case ticksUntilPing:
-		s.Send()
-	case ticksUntilTimeout:
+	switch {
+	case silentTicks == ticksUntilTimeout:
 		s.fail(fmt.Errorf("target silent for %v", s.silenceTimeout))
+	case silentTicks == ticksUntilPing || hasProbe:
+		s.Send()
 	}
+}
+
+// enqueueDueProbeLocked tells a slow command from an aborted one. With TAS = 0, a command that another initiator aborts
+// gets no status, and only a later command learns of that (SAM-5 §5.6). A probe may be aborted too, so it is repeated.
+func (s *Session) enqueueDueProbeLocked() bool {
+	s.probeTicks++
+	if s.limits.isFencefsUnit || s.waiting.head != nil || time.Duration(s.probeTicks)*s.silenceTimeout < ticksUntilTimeout*probeInterval {
+		return false
+	}
+	s.probeTicks = 0
+	s.waiting.push(&Command{CDB: scsi.NewTestUnitReady(), Completer: CompleterFunc(func(*Command, error) {})}) // See handleResponse.
+	return true
 }
 
 // newNOPOut returns a ping or the answer to one (§11.18).

@@ -48,8 +48,9 @@ func (s *Session) logIn() error {
 			}
 			return fmt.Errorf("%w: opcode %02Xh before the end of login", errProtocol, byte(opcode))
 		}
+		header := *request.header // A keepalive reuses the receive buffer.
 		answer, err := l.handleLoginRequest(request)
-		l.sendResponse(request.header, answer, err)
+		l.sendResponse(&header, answer, err)
 		if err != nil {
 			return err
 		}
@@ -94,7 +95,7 @@ func (l *login) handleLoginRequest(request pdu) (answer iscsi.Text, err error) {
 		return answer, nil
 	}
 	if nextStage == iscsi.StageFullFeature && !l.isDiscovery {
-		if err := l.openNexus(&answer); err != nil {
+		if err := l.runWithKeepalives(*request.header, func() error { return l.openNexus(&answer) }); err != nil {
 			return nil, err
 		}
 	}
@@ -212,8 +213,10 @@ func (l *login) sendResponse(request *iscsi.Header, answer iscsi.Text, failure e
 	default:
 		flags = iscsi.FlagTransit | iscsi.EncodeStages(stage, l.stage)
 	}
+	l.sendLoginPDU(request, flags, status, answer.Encode())
+}
 
-	data := answer.Encode()
+func (l *login) sendLoginPDU(request *iscsi.Header, flags byte, status iscsi.LoginStatus, data []byte) {
 	header := iscsi.NewHeader(iscsi.OpLoginResponse, flags, len(data))
 	*header.ISID() = *request.ISID()
 	header.Set(iscsi.FieldTaskTag, request.Get(iscsi.FieldTaskTag))

@@ -21,9 +21,7 @@ func (s *Session) Ping(ctx context.Context) error {
 	tag, answered := s.pings.lastTag.Add(1)%iscsi.ReservedTag, make(chan struct{})
 	s.pings.answersByTag.Store(tag, answered)
 	defer s.pings.answersByTag.Delete(tag)
-	header := iscsi.NewHeader(iscsi.OpNOPIn, iscsi.FlagFinal, 0)
-	header.Set(iscsi.FieldTaskTag, iscsi.ReservedTag)
-	header.Set(iscsi.FieldTransferTag, tag)
+	header := newNOPIn(tag)
 	s.queuePDU(&header, nil)
 	s.ScheduleSend()
 	select {
@@ -34,6 +32,14 @@ func (s *Session) Ping(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// newNOPIn returns an unsolicited NOP-In. It asks for an answer unless transferTag is reserved.
+func newNOPIn(transferTag uint32) iscsi.Header {
+	header := iscsi.NewHeader(iscsi.OpNOPIn, iscsi.FlagFinal, 0)
+	header.Set(iscsi.FieldTaskTag, iscsi.ReservedTag)
+	header.Set(iscsi.FieldTransferTag, transferTag)
+	return header
 }
 
 func (s *Session) finishPing(tag uint32) {

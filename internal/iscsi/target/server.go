@@ -79,6 +79,8 @@ type Server struct {
 	Device     Device
 	Logger     *slog.Logger
 	Gate       *netfault.Gate // Optional.
+	// KeepaliveInterval is the time between the PDUs that Serve sends on a session that waits for the Device. With 0 it sends none.
+	KeepaliveInterval time.Duration
 
 	connectionCount atomic.Int32
 	lastTSIH        atomic.Uint32
@@ -93,6 +95,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	if s.KeepaliveInterval > 0 {
+		keepaliveContext, stopKeepalives := context.WithCancel(ctx)
+		defer stopKeepalives()
+		sessions.Go(func() { s.runKeepalives(keepaliveContext) })
+	}
 	for {
 		conn, err := listener.Accept()
 		switch {

@@ -47,6 +47,8 @@ type Session struct {
 	sender         sender
 	pings          pings
 	bufferedLength atomic.Int64
+	isInDevice     atomic.Bool // During Nexus.Execute and Nexus.AbortTasks.
+	wasInDevice    bool        // At the previous tick of runKeepalives, which owns it.
 }
 
 func newSession(ctx context.Context, server *Server, conn net.Conn) *Session {
@@ -60,6 +62,9 @@ func newSession(ctx context.Context, server *Server, conn net.Conn) *Session {
 
 // Close ends the session without waiting. No task completed later is answered.
 func (s *Session) Close() { s.cancel() }
+
+// Done is closed once the session is.
+func (s *Session) Done() <-chan struct{} { return s.closed }
 
 // waitForNetwork blocks during an injected partition, and fails once the session is closed.
 func (s *Session) waitForNetwork() error {

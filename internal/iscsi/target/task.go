@@ -118,7 +118,9 @@ func (s *Session) executeBatch() {
 	// After a large read it waits for any write in progress, so that an initiator that reads nothing stops the session.
 	hasPendingFlush, isLargeRead := false, s.queue.batchInputLength >= maxBatchInputLength
 	if len(s.queue.batch) > 0 {
+		s.isInDevice.Store(true)
 		hasPendingFlush = s.nexus.Execute(s.queue.batch)
+		s.isInDevice.Store(false)
 		clear(s.queue.batch)
 		s.queue.batch, s.queue.batchInputLength = s.queue.batch[:0], 0
 	}
@@ -204,7 +206,9 @@ func (s *Session) handleDataOut(request pdu) error {
 // abortTasks ends the matching tasks received so far, and reports whether it aborted any.
 func (s *Session) abortTasks(matches func(*Task) bool) bool {
 	s.executeBatch()
+	s.isInDevice.Store(true)
 	hasAborted := s.nexus.AbortTasks(matches)
+	s.isInDevice.Store(false)
 	s.queue.waiting = slices.DeleteFunc(s.queue.waiting, func(task *waitingTask) bool {
 		if !matches(&task.Task) {
 			return false
