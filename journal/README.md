@@ -78,6 +78,7 @@
 | [snapshot-metadata](decisions/snapshot-metadata.md) | Snapshots in the metadata and the leader: births, layers and the order of their commands |
 | [snapshot-restore](decisions/snapshot-restore.md) | Restoring and checking layers: the units' tables win |
 | [layered-relocation](decisions/layered-relocation.md) | Relocation, drain, flattening and spreading of images with snapshots and of clones |
+| [overload](decisions/overload.md) | Keepalives and admission at a busy unit |
 | [slow-disks](decisions/slow-disks.md) | Naming, handing over from and evicting slow disks |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
 | [snapshot-gate](decisions/snapshot-gate.md) | Switching snapshots on: content ids, recovered layers, the cost of writes and deletions |

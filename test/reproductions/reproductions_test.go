@@ -33,11 +33,16 @@ const (
 
 // TestScripts runs the regression scripts of fixed bugs.
 func TestScripts(t *testing.T) {
-	runListedScripts(t, "fixed", "fixed_bugs.txt", func(t *testing.T, name string) {
-		if result := runScript(t, name); result != outcomePassed {
-			t.Errorf("the script %s, expected it to pass", result)
-		}
-	})
+	runListedScripts(t, "fixed", "fixed_bugs.txt", requirePass)
+}
+
+// TestNightlyScripts is TestScripts for those that are too heavy for .ci/run.
+func TestNightlyScripts(t *testing.T) { runListedScripts(t, "fixed", "fixed_nightly.txt", requirePass) }
+
+func requirePass(t *testing.T, name string) {
+	if result := runScript(t, name); result != outcomePassed {
+		t.Errorf("the script %s, expected it to pass", result)
+	}
 }
 
 // TestExpectedFailures checks that the manual's open bugs and fault model still describe the
