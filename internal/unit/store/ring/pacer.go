@@ -1,6 +1,9 @@
 package ring
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	minPacedDepth, maxPacedDepth = 2, 64
@@ -32,6 +35,7 @@ func computeSweepDepth(cursors logCursors, segmentCount int, pendingFraction flo
 type pacer struct {
 	depth    int
 	lastHead position
+	limit    stepLimit
 }
 
 // selectDepth returns at least neededDepth, and doubles the depth for as long as nothing is appended or read from the disk.
@@ -73,11 +77,13 @@ func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {
 		if budget == maxPacedDepth || d.isMapped() {
 			budget = fullDepthRequestCount
 		}
-		count := 0
-		for ; count < len(transfers) && budget > 0; count++ {
-			budget -= 1 + len(transfers[count].buffer)/pacedBytesPerRequest
+		budget = d.engine.limitStepSize(&d.pacer.limit, budget)
+		count, size, startTime := 0, 0, time.Now()
+		for ; count < len(transfers) && size < budget; count++ {
+			size += 1 + len(transfers[count].buffer)/pacedBytesPerRequest
 		}
 		run(transfers[:count])
+		d.pacer.limit.recordStep(size, startTime)
 		transfers = transfers[count:]
 	}
 }

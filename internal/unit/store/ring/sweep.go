@@ -3,6 +3,7 @@ package ring
 import (
 	"errors"
 	"sync"
+	"time"
 )
 
 // pagesPerDepth pages are written back together for each unit of the pacer's depth.
@@ -154,8 +155,11 @@ func (e *engine) updateNextPages() error {
 	s := &e.sweeper
 	_, segments := e.getLogSnapshot()
 	batch := s.keys[s.appliedCount:]
-	batch = batch[:countRegionKeys(batch, e.selectBatchSize())]
+	batch = batch[:countRegionKeys(batch, e.limitStepSize(&s.pacer.limit, e.selectBatchSize()))]
+	pageCount, startTime := 0, time.Now()
+	defer func() { s.pacer.limit.recordStep(pageCount, startTime) }()
 	for keys := batch; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
+		pageCount++
 		if region, owner := keys[0].region(), e.home.getOwner(keys[0].region()); owner.getRecord(region).position > 0 {
 			owner.tables[0].startReadahead(region.tableOffset(), blockSize)
 		}
@@ -257,8 +261,9 @@ func (e *engine) finishSweep() error {
 	}
 	err := e.runOnDiskFiles(files, deviceFile.sync)
 	for remaining := groups; len(remaining) > 0 && err == nil; {
-		count := min(len(remaining), e.selectBatchSize())
+		count, startTime := min(len(remaining), e.limitStepSize(&s.pacer.limit, e.selectBatchSize())), time.Now()
 		err, remaining = e.writeGroups(remaining[:count]), remaining[count:]
+		s.pacer.limit.recordStep(count, startTime)
 	}
 	if err == nil && len(groups) > 0 && hasRule(ruleSyncDirectoryFirst) {
 		err = e.runOnDiskFiles(e.home.directory[:], deviceFile.sync)
