@@ -1,4 +1,4 @@
-# Table write back counts as hung disk (open)
+# Table write back counts as hung disk (open for the `log` engine)
 
 A model tester found it in 0.4.0.
 
@@ -6,6 +6,13 @@ A model tester found it in 0.4.0.
 
 **Symptom.** `status` reports a hung disk, and the primary is deposed.
 
-**Cause.** The ring writes hundreds of table pages back at once, and the watchdog times that as one access.
+**Cause.** The ring writes hundreds of table pages back at once. The watchdog times that as one access, and every sync queues behind it. A batch of destaging took 10 s too.
 
-**Test.** The script `table_write_back_counts_as_hung_disk`.
+**Fix.** A step of the sweep or of destaging has only as many requests as the disk completes in 200 ms, at the rate of the previous step. With 1 s the disk still counted as hung:
+a save of the unit's state is about ten serial requests, each of which waited for a step. A watchdog that accepts any progress was rejected, because it would miss one access that hangs beside others.
+
+**Cost.** Below about 5,000 requests a second, the deepest steps are shorter. A disk that becomes that slow in the middle of a full step still counts as hung.
+
+**Still open.** The `log` engine changes its tables through a mapping, and does not know which pages are dirty, so it syncs them at once. `fencefs unit convert` avoids that.
+
+**Test.** `TestNoBackgroundAccessToASlowDiskCountsAsHung`, and the script `table_write_back_counts_as_hung_disk`. The script now slows both disks, because a primary that alone is that slow hands over by design.
