@@ -35,7 +35,6 @@ func computeSweepDepth(cursors logCursors, segmentCount int, pendingFraction flo
 type pacer struct {
 	depth    int
 	lastHead position
-	limit    stepLimit
 }
 
 // selectDepth returns at least neededDepth, and doubles the depth for as long as nothing is appended or read from the disk.
@@ -56,10 +55,16 @@ type pacedDevice struct {
 	pacer  pacer
 	// roundDepth is constant within a round, because the free slots fall during each round and rise only at its end.
 	roundDepth int
+	// The reads of the log are sequential, so their rate says nothing about that of the writes.
+	readLimit, writeLimit stepLimit
 }
 
-func (d *pacedDevice) readBatch(transfers []transfer)  { d.runInParts(transfers, d.device.readBatch) }
-func (d *pacedDevice) writeBatch(transfers []transfer) { d.runInParts(transfers, d.device.writeBatch) }
+func (d *pacedDevice) readBatch(transfers []transfer) {
+	d.runInParts(transfers, &d.readLimit, d.device.readBatch)
+}
+func (d *pacedDevice) writeBatch(transfers []transfer) {
+	d.runInParts(transfers, &d.writeLimit, d.device.writeBatch)
+}
 
 // selectDepth returns the depth of the next part.
 func (d *pacedDevice) selectDepth() int {
@@ -71,19 +76,19 @@ func (d *pacedDevice) selectDepth() int {
 	return d.pacer.selectDepth(cursors.head, d.engine.isReadingDisk(), neededDepth)
 }
 
-func (d *pacedDevice) runInParts(transfers []transfer, run func([]transfer)) {
+func (d *pacedDevice) runInParts(transfers []transfer, limit *stepLimit, run func([]transfer)) {
 	for len(transfers) > 0 {
 		budget := d.selectDepth()
 		if budget == maxPacedDepth || d.isMapped() {
 			budget = fullDepthRequestCount
 		}
-		budget = d.engine.limitStepSize(&d.pacer.limit, budget)
+		budget = d.engine.limitStepSize(limit, budget)
 		count, size, startTime := 0, 0, time.Now()
 		for ; count < len(transfers) && size < budget; count++ {
 			size += 1 + len(transfers[count].buffer)/pacedBytesPerRequest
 		}
 		run(transfers[:count])
-		d.pacer.limit.recordStep(size, startTime)
+		limit.recordStep(size, startTime)
 		transfers = transfers[count:]
 	}
 }

@@ -12,6 +12,7 @@ const pagesPerDepth = 8
 // sweeper puts durable changes in the table, far ahead of destaging, so that each page is written
 // once for each pass of the log and not once for each block. It also allocates their home blocks.
 type sweeper struct {
+	limit stepLimit
 	mutex sync.Mutex
 	// The sweep in progress covers [start, end), and has applied keys[:appliedCount]. keys is nil between sweeps.
 	start, end   position
@@ -155,9 +156,9 @@ func (e *engine) updateNextPages() error {
 	s := &e.sweeper
 	_, segments := e.getLogSnapshot()
 	batch := s.keys[s.appliedCount:]
-	batch = batch[:countRegionKeys(batch, e.limitStepSize(&s.pacer.limit, e.selectBatchSize()))]
+	batch = batch[:countRegionKeys(batch, e.limitStepSize(&s.limit, e.selectBatchSize()))]
 	pageCount, startTime := 0, time.Now()
-	defer func() { s.pacer.limit.recordStep(pageCount, startTime) }()
+	defer func() { s.limit.recordStep(pageCount, startTime) }()
 	for keys := batch; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
 		pageCount++
 		if region, owner := keys[0].region(), e.home.getOwner(keys[0].region()); owner.getRecord(region).position > 0 {
@@ -261,9 +262,9 @@ func (e *engine) finishSweep() error {
 	}
 	err := e.runOnDiskFiles(files, deviceFile.sync)
 	for remaining := groups; len(remaining) > 0 && err == nil; {
-		count, startTime := min(len(remaining), e.limitStepSize(&s.pacer.limit, e.selectBatchSize())), time.Now()
+		count, startTime := min(len(remaining), e.limitStepSize(&s.limit, e.selectBatchSize())), time.Now()
 		err, remaining = e.writeGroups(remaining[:count]), remaining[count:]
-		s.pacer.limit.recordStep(count, startTime)
+		s.limit.recordStep(count, startTime)
 	}
 	if err == nil && len(groups) > 0 && hasRule(ruleSyncDirectoryFirst) {
 		err = e.runOnDiskFiles(e.home.directory[:], deviceFile.sync)
