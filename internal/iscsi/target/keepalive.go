@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -56,8 +57,7 @@ func (l *login) runWithKeepalives(request iscsi.Header, open func() error) error
 		}
 		if err := l.exchangeKeepalive(&request); err != nil {
 			l.Close()
-			<-result
-			return err
+			return errors.Join(err, <-result) // endSession closes any nexus.
 		}
 	}
 }
