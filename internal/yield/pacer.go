@@ -3,6 +3,7 @@ package yield
 import (
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -10,6 +11,8 @@ const (
 	pacingThreshold = 256
 	// pacedCount goroutines are enough to keep a server's processors busy.
 	pacedCount = 32
+	// maxIntervalFactor bounds ScaleInterval.
+	maxIntervalFactor = 8
 )
 
 // Pacer keeps a crowd of tasks out of the scheduler's queues. Those have no priorities, so with thousands of
@@ -36,4 +39,10 @@ func (p *Pacer) WaitForTurn() {
 		runtime.Gosched()
 		<-p.slots
 	}
+}
+
+// ScaleInterval lengthens the polling interval of a waiting task, so that all tasks together poll as often as pacingThreshold would.
+// The scheduler prefers timers to the network, so their polls would delay the very responses that they wait for.
+func (p *Pacer) ScaleInterval(interval time.Duration) time.Duration {
+	return interval * time.Duration(min(max(1, p.taskCount.Load()/pacingThreshold), maxIntervalFactor))
 }

@@ -166,7 +166,7 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 		case <-w.wake:
 		case <-changed:
 			c.Pacer.WaitForTurn()
-		case <-time.After(retryInterval):
+		case <-time.After(c.Pacer.ScaleInterval(retryInterval)):
 			c.Pacer.WaitForTurn()
 		case <-ctx.Done():
 		}

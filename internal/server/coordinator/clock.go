@@ -18,14 +18,14 @@ const (
 // runningClock measures the time for which this process has run. While it is paused
 // it reads no lease renewal, so that time says nothing about a client (safety rule 9).
 type runningClock struct {
-	mutex    sync.RWMutex
+	mutex    sync.Mutex // A sync.RWMutex would block every request until the readers before each tick had been scheduled.
 	tickTime time.Time
 	elapsed  time.Duration // At tickTime.
 }
 
 func (c *runningClock) getElapsed() time.Duration {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.getElapsedLocked(time.Now())
 }
 

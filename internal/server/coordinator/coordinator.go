@@ -25,7 +25,6 @@ import (
 	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/server/rangelock"
 	"github.com/fencefs/fencefs/internal/server/units"
-	"github.com/fencefs/fencefs/internal/yield"
 )
 
 // Methods return these errors and those of package metadata. Any other is an I/O error.
@@ -82,8 +81,6 @@ type Coordinator struct {
 	Units *units.Manager
 	// Healer replaces their replicas.
 	Healer *healing.Healer
-	// Pacer counts the NFS requests, and paces their starts and the repetitions of blocked accesses.
-	Pacer *yield.Pacer
 
 	config Config
 	clock  runningClock
@@ -108,7 +105,7 @@ type Coordinator struct {
 func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration) (*Coordinator, error) {
 	config.Units.SwapSeconds = config.Metrics.swapSeconds
 	c := &Coordinator{
-		Leader: leader, Units: units.NewManager(config.Units, leader), Pacer: yield.NewPacer(),
+		Leader: leader, Units: units.NewManager(config.Units, leader),
 		config: config, clock: runningClock{tickTime: time.Now()}, relocationSlots: semaphore.NewWeighted(maxRelocationCount),
 	}
 	c.Healer = healing.NewHealer(config.Units, leader, c.Units)

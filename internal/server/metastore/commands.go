@@ -44,10 +44,18 @@ type commandList struct {
 	// requiredIndexes has the last command after first that each file waits for, and earlierRequiredIndex bounds the earlier ones.
 	requiredIndexes      map[base.FileID]uint64
 	earlierRequiredIndex uint64
+
+	staged []stagedEntry // It needs only Store.writeMutex.
 }
 
-func (l *commandList) reset(state *metadata.State) {
-	archive := state.GetArchive()
+// stagedEntry has been applied to a state that no query sees yet.
+type stagedEntry struct {
+	entry   []byte
+	archive metadata.Archive
+	files   []base.FileID
+}
+
+func (l *commandList) reset(archive metadata.Archive) {
 	start := &AppliedCommand{Position: archive.Position}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -55,17 +63,28 @@ func (l *commandList) reset(state *metadata.State) {
 	l.requiredIndexes, l.earlierRequiredIndex = map[base.FileID]uint64{}, archive.RequiredIndex
 }
 
-// add follows each entry that state has applied.
-func (l *commandList) add(entry []byte, state *metadata.State) {
-	position := state.GetArchive().Position
+// stageEntry follows each entry that state has applied.
+func (l *commandList) stageEntry(entry []byte, state *metadata.State) {
+	l.staged = append(l.staged, stagedEntry{entry, state.GetArchive(), state.ListRequiredFiles()})
+}
+
+func (l *commandList) publishStaged() {
+	for _, staged := range l.staged {
+		l.add(staged)
+	}
+	l.staged = nil
+}
+
+func (l *commandList) add(staged stagedEntry) {
+	entry, position := staged.entry, staged.archive.Position
 	switch {
 	case position == l.last.Position:
 		return
 	case position.Index != l.last.Position.Index+1: // The archive has started.
-		l.reset(state)
+		l.reset(staged.archive)
 		return
 	}
-	command := &AppliedCommand{Entry: entry, Position: position, files: state.ListRequiredFiles()}
+	command := &AppliedCommand{Entry: entry, Position: position, files: staged.files}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, id := range command.files {

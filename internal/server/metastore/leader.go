@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/yield"
 )
 
 // ErrTermEnded means that this server no longer leads. The outcome of the
@@ -37,6 +38,8 @@ type Leader struct {
 type leadership struct {
 	*Store
 	HashedLog
+	// Pacer counts the NFS requests, and paces their starts and the repetitions of those that wait.
+	Pacer  *yield.Pacer
 	log    Log
 	budget *costBudget
 	// Every proposal and ReadIndex takes a number when it starts. Its success shows
@@ -50,7 +53,8 @@ type leadership struct {
 // NewLeader returns the leader that writes to store through log.
 func NewLeader(store *Store, log Log) *Leader {
 	return &Leader{leadership: &leadership{
-		Store: store, HashedLog: findHashedLog(log), log: log, budget: newCostBudget(), notifier: notifier{channels: map[base.UnitID]chan struct{}{}},
+		Store: store, HashedLog: findHashedLog(log), Pacer: yield.NewPacer(),
+		log: log, budget: newCostBudget(), notifier: notifier{channels: map[base.UnitID]chan struct{}{}},
 	}}
 }
 

@@ -35,13 +35,14 @@ type stateVersion struct {
 func NewStore(state *metadata.State) *Store {
 	s := &Store{ObservePanic: func(error) {}}
 	s.current.Store(&stateVersion{state: state})
-	s.commands.reset(state)
+	s.commands.reset(state.GetArchive())
 	s.publishHistory(state)
 	return s
 }
 
 // changeState never waits for a query. It runs on Raft's goroutine, and in a busy process the readers that one
-// change admits are scheduled so late that the followers would miss their heartbeats. They keep their version instead.
+// change admits are scheduled so late that the followers would miss their heartbeats. They keep their version instead,
+// and so do the queries that start during the change.
 func (s *Store) changeState(change func(*stateVersion)) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -49,10 +50,11 @@ func (s *Store) changeState(change func(*stateVersion)) {
 	if !version.mutex.TryLock() {
 		version = &stateVersion{state: version.state.Clone()}
 		version.mutex.Lock()
-		s.current.Store(version)
 	}
 	defer version.mutex.Unlock()
 	change(version)
+	s.current.Store(version)
+	s.commands.publishStaged() // A query sees a command exactly if the list has it.
 	s.publishHistory(version.state)
 }
 
@@ -100,7 +102,7 @@ func (s *Store) Apply(commands ...[]byte) []any {
 			applied := s.applyCommand(version.state.Apply, command)
 			applied.unitChanges = version.state.GetUnitChanges()
 			outcomes[index] = applied
-			s.commands.add(command, version.state)
+			s.commands.stageEntry(command, version.state)
 		}
 	})
 	return outcomes
@@ -154,7 +156,7 @@ func (s *Store) Restore(snapshot io.Reader) error {
 	}
 	s.changeState(func(version *stateVersion) {
 		version.state = state
-		s.commands.reset(state)
+		s.commands.reset(state.GetArchive())
 	})
 	return nil
 }

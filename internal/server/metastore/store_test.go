@@ -80,3 +80,17 @@ func TestConcurrentQueriesSeeWholeBatchesInOrder(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+// In a busy leader each blocked query costs its request a pass of the scheduler.
+func TestQueryDoesNotWaitForTheChangeOfACopy(t *testing.T) {
+	store := NewStore(metadata.NewState())
+	store.View(func(earlier *metadata.State) {
+		store.changeState(func(*stateVersion) {
+			version := store.current.Load()
+			if version.state != earlier || !version.mutex.TryRLock() {
+				t.Fatal("a new query would wait for the change")
+			}
+			version.mutex.RUnlock()
+		})
+	})
+}

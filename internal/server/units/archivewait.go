@@ -170,7 +170,7 @@ func (r ArchiveRequest) WaitForSecondCopy(ctx context.Context) error {
 func (m *Manager) waitForChange(ctx context.Context, changed <-chan struct{}) error {
 	select {
 	case <-changed:
-	case <-time.After(pollInterval):
+	case <-time.After(m.leader.Pacer.ScaleInterval(pollInterval)):
 	case <-ctx.Done():
 		if m.leader.Context().Err() == nil {
 			return context.Cause(ctx)

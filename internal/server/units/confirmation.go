@@ -36,7 +36,7 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 	var timeout <-chan time.Time
 	var round *batch[[]base.UnitID]
 	var roundDone <-chan struct{}
-	isOverdue, isCounted, hasWitnesses := false, false, false
+	timeoutCount, isCounted, hasWitnesses := 0, false, false
 	defer func() {
 		if isCounted {
 			m.witnessWaiterCount.Add(-1)
@@ -49,14 +49,14 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		case agreement == replication.AgreementUnanimous && !slices.ContainsFunc(pending, m.needsFirstSwap),
 			len(pending) == 0 && agreement != replication.AgreementNone && hasWitnesses:
 			return nil
-		case round != nil || isOverdue || agreement >= replication.AgreementDegraded:
+		case round != nil || timeoutCount > 0 || agreement >= replication.AgreementDegraded:
 			if m.requestSwaps(pending); round == nil {
 				round = witnesses.enqueue(ids)
 				roundDone = round.done
 			}
 		}
-		if agreement == replication.AgreementDegraded {
-			changed = nil // Each response of the other follower would wake every reply. The timeout notices the silent one's return.
+		if agreement >= replication.AgreementDegraded || agreement == replication.AgreementMajority && timeoutCount > 1 {
+			changed = nil // Each response of a follower would wake every reply. The timeout notices the return of a silent or lagging one.
 		}
 		if timeout == nil {
 			timeout = time.After(unanimityTimeout)
@@ -71,11 +71,11 @@ func (m *Manager) waitForConfirmation(ctx context.Context, start metastore.ReadM
 		case <-roundDone:
 			hasWitnesses, roundDone = round.err == nil, nil // It fails only at the end of the term.
 		case <-timeout:
-			if isOverdue && !isCounted && (len(pending) == 0 || !m.maySwap()) {
+			if timeoutCount > 0 && !isCounted && (len(pending) == 0 || !m.maySwap()) {
 				isCounted = true
 				m.witnessWaiterCount.Add(1)
 			}
-			isOverdue, timeout = true, time.After(pollInterval)
+			timeoutCount, timeout = timeoutCount+1, time.After(m.leader.Pacer.ScaleInterval(pollInterval))
 		case <-m.leader.Context().Done():
 			return metastore.ErrTermEnded
 		case <-ctx.Done():

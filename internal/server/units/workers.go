@@ -20,6 +20,9 @@ type runningWorker[W any] struct {
 
 // update starts a worker for each new element of keys, and stops those that are no longer listed.
 func (s *workerSet[K, W]) update(ctx context.Context, keys []K, newWorker func(K) W) {
+	if s.hasKeys(keys) { // A writer waits until every earlier reader has been scheduled, and meanwhile blocks all later ones.
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.workers == nil {
@@ -39,6 +42,16 @@ func (s *workerSet[K, W]) update(ctx context.Context, keys []K, newWorker func(K
 			s.group.Go(func() { worker.run(ctx) })
 		}
 	}
+}
+
+// hasKeys reports whether keys, which are distinct, are those of the workers.
+func (s *workerSet[K, W]) hasKeys(keys []K) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(keys) == len(s.workers) && !slices.ContainsFunc(keys, func(key K) bool {
+		_, found := s.workers[key]
+		return !found
+	})
 }
 
 func (s *workerSet[K, W]) find(key K) (W, bool) {
