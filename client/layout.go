@@ -131,7 +131,9 @@ func (n *inode) newFetchCall(file *File, plans ...nfsclient.LayoutRequest) *call
 		}
 		n.cache.StateID.Update(granted.StateID)
 		n.unnamedGrant = nil
-		n.updateSize(granted.FileSize, minSize)
+		if n.cache.StateID == granted.StateID { // Otherwise a later grant has been applied, perhaps after a truncation.
+			n.updateSize(granted.FileSize, minSize)
+		}
 		n.cache.Merge(granted.Extents, c.stale)
 		if file.isImage() && n.prefetch.nextOffset < n.size {
 			n.prefetch.file = file

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io"
 	"testing"
 
 	"github.com/fencefs/fencefs/client"
@@ -33,4 +34,20 @@ func TestAllocationPastTheEndReservesSpaceAndKeepsTheSize(t *testing.T) {
 		file.save(mebibyte, firstData)
 		other.openFile(file.Name()).requireData(0, append(make([]byte, mebibyte), firstData...))
 	}
+}
+
+func TestGrantFromBeforeATruncationDoesNotRestoreTheSize(t *testing.T) {
+	cluster := startOneUnit(t)
+	host := startHost(t, cluster, client.Config{})
+	file := host.openFile(host.createFile(sharedOptions))
+	other := startHost(t, cluster, client.Config{}).openFile(file.Name())
+	applyOlder, err := client.FetchReadLayout(file.File, 0)
+	require.NoError(t, err)
+	require.NoError(t, other.Truncate(newContext(t), mebibyte))
+	applyNewer, err := client.FetchReadLayout(file.File, mebibyte)
+	require.NoError(t, err)
+	applyNewer()
+	applyOlder()
+	_, err = file.ReadAt(make([]byte, blockSize), mebibyte)
+	require.ErrorIs(t, err, io.EOF)
 }
