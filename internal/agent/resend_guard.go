@@ -10,6 +10,7 @@ import (
 )
 
 // resendGuard is a device that keeps a resent modification of a shared image from replacing another writer's data.
+// Each write must be in one buffer, since a progress describes one client request.
 type resendGuard struct {
 	*device
 	sender *resend.Connection
@@ -42,11 +43,6 @@ func (g resendGuard) Submit(requests []*block.Request) {
 		}
 		m := &recordedModification{Request: *source, source: source, table: table, entry: entry}
 		m.Completer, m.DeviceState = m, nil
-		if len(source.Buffers) > 1 { // A progress describes one client request.
-			m.staging = block.AcquireBuffer(int(source.Length))
-			block.GatherBuffers(*m.staging, source.Buffers)
-			m.Buffers = [][]byte{*m.staging}
-		}
 		operation := &g.getTask(&m.Request).operation
 		operation.Progress, operation.OwnMutations = entry.GetProgress(), overwrites
 		recorded = append(recorded, &m.Request)
@@ -57,17 +53,13 @@ func (g resendGuard) Submit(requests []*block.Request) {
 // recordedModification stands in for source at the device.
 type recordedModification struct {
 	block.Request
-	source  *block.Request
-	table   *resend.Table
-	entry   *resend.Entry
-	staging *[]byte
+	source *block.Request
+	table  *resend.Table
+	entry  *resend.Entry
 }
 
 // Complete implements block.Completer.
 func (m *recordedModification) Complete(errno syscall.Errno) {
-	if m.staging != nil {
-		block.ReleaseBuffer(m.staging)
-	}
 	m.table.Complete(m.entry)
 	m.source.Completer.Complete(errno)
 }

@@ -227,7 +227,7 @@ func (c *connection) serveSession(conn *net.UnixConn, a *attachment, options vho
 	}
 	options.Serial, options.SectorSize = a.getIdentity()
 	options.MayHaveOutdatedGuestSize, options.SuspendLimits = c.peer.channel != guest.ChannelNone, a.throttle.Suspend
-	options.GetBlockedReadBytes = b.file.BlockedReadBytes
+	options.GetBlockedReadBytes, options.GathersWrites = b.file.BlockedReadBytes, a.resendTable.Load() != nil
 	options.WorkingSet = slices.Concat(cpucache.ListLines(b), cpucache.ListLines(b.device), cpucache.ListLines(a), cpucache.ListLines(b.file))
 	b.session = vhostuser.NewSession(conn, b, options)
 	watchContext, stopWatching := context.WithCancel(b.ctx)

@@ -44,8 +44,9 @@ func TestDirtyLogOmitsBuffersThatARequestCannotWrite(t *testing.T) {
 const regionAddress = 1 << 30
 
 // startGuestWithLargeWrites stores writes of maxTransferBytes from regionAddress at heads 0 to 3.
-func startGuestWithLargeWrites(t *testing.T) *testGuest {
-	g := startGuest(t)
+func startGuestWithLargeWrites(t *testing.T) *testGuest { return storeLargeWrites(t, startGuest(t)) }
+
+func storeLargeWrites(t *testing.T, g *testGuest) *testGuest {
 	file, _ := createMemoryFile(t, maxTransferBytes, true)
 	g.callBackend(protocol.SetMemoryTable, []int{g.memoryFile, file}, protocol.MemoryTableHeader{RegionCount: 2},
 		protocol.MemoryRegion{Size: memorySize, FrontendAddress: frontendAddress},
@@ -86,6 +87,26 @@ func TestDeviceGetsABoundedNumberOfBytes(t *testing.T) {
 	}
 	completeRequest(reads[1])
 	g.waitForUsedIndex(4)
+}
+
+func TestGatheredWritesOccupyABoundedNumberOfBytes(t *testing.T) {
+	g := newGuest(t)
+	g.testConnection = connectSession(t, g.backend, Options{GathersWrites: true})
+	g.startRing()
+	storeLargeWrites(t, g)
+	for head := range uint16(3) {
+		g.storeRequest(head, virtio.BlockWrite, uint64(head), newReadable(regionAddress, maxTransferBytes/2), newReadable(regionAddress, maxTransferBytes/2))
+	}
+	g.publishHeads(0, 1, 2)
+	writes := g.receiveWrites(0, 1)
+	g.session.UpdateSize() // It waits for the queue's mutex.
+	if entry := g.session.inflight.getTable(0).entries[2]; entry != 0 || len(writes[0].Buffers) != 1 {
+		t.Fatalf("the third write has the entry %d, and the first has %d buffers; expected 0 and 1", entry, len(writes[0].Buffers))
+	}
+	completeRequest(writes[0])
+	completeRequest(writes[1])
+	completeRequest(g.receiveWrites(2)[0])
+	g.waitForUsedIndex(3)
 }
 
 func TestReadPassesReadsThatWaitForAServer(t *testing.T) {

@@ -42,6 +42,7 @@ type queue struct {
 	watch             *eventloop.Watch
 	budget            *transferBudget
 	mayFault          bool
+	gathersWrites     bool
 	isUntracked       bool // inflight is private, so only in-order completion survives a reconnection.
 	wasOrdered        bool // No request that follows a recovered one has completed before the start.
 	reportFault       func(error)
@@ -268,7 +269,7 @@ func (q *queue) takeRequest(next inflightRequest) error {
 }
 
 func (q *queue) addToBatch(r *request) {
-	if q.mayFault && r.getTransferBytes() > 0 {
+	if (q.mayFault || q.gathersWrites && r.operation.Operation == block.Write && len(r.operation.Buffers) > 1) && r.getTransferBytes() > 0 {
 		r.acquireBounceBuffer()
 	}
 	q.batch = append(q.batch, &r.operation)

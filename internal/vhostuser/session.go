@@ -85,6 +85,8 @@ type Options struct {
 	WereRingsOrdered bool
 	// Bases are those of a stop that the previous process may not have finished reporting on that connection.
 	Bases []uint16
+	// GathersWrites gives the backend each write in one buffer. Those copies count against the session's transfer budget.
+	GathersWrites bool
 	// GetBlockedReadBytes, unless nil, returns the size of the submitted reads that wait for a server. It must not block.
 	GetBlockedReadBytes func() int64
 	// IsSizeUnknown leaves the front end with the size that it has read on an earlier connection. A new device is refused.
@@ -328,7 +330,7 @@ func (s *Session) runQueue(r *ring) error {
 		failure.signal()
 	}
 	q := &queue{
-		backend: s.backend, memory: s.memory, mayFault: s.memory.mayFault(), budget: &s.budget, submitMutex: &s.submitMutex,
+		backend: s.backend, memory: s.memory, mayFault: s.memory.mayFault(), gathersWrites: s.options.GathersWrites, budget: &s.budget, submitMutex: &s.submitMutex,
 		reportFault: reportFault, backendWorkingSet: s.options.WorkingSet, hasNewRequest: &s.hasNewRequest, queueSettings: s.newQueueSettings(r),
 		wasOrdered: s.options.Settings != nil && s.options.WereRingsOrdered,
 	}

@@ -30,7 +30,7 @@ type transferBudget struct {
 // getBudgetBytes returns 0 for a write without a bounce buffer. A write may wait for a server, and
 // reaches a unit only through the client's retention log, which has its own limit.
 func (r *request) getBudgetBytes() int64 {
-	if r.operation.Operation == block.Write && !r.queue.mayFault {
+	if r.operation.Operation == block.Write && r.bounce.storage == nil {
 		return 0
 	}
 	return r.getTransferBytes()
