@@ -179,7 +179,9 @@ func (t *guestTable) applyDomainEvent(report DomainReport) error {
 	ended := t.removeExitedLocked(func(record guestRecord) bool { return record.ID == report.UUID })
 	switch report.Event {
 	case DomainMigrating:
-		domain.Announcement = guest.StartMigration
+		if domain.Announcement != guest.StartRestore { // That restore may still start, and the hook cannot find every save.
+			domain.Announcement = guest.StartMigration
+		}
 	case DomainRestoring:
 		domain.Announcement = guest.StartRestore
 	case DomainStarting:

@@ -67,6 +67,7 @@ func TestOnlyAStartThatLibvirtReportsAsAMigrationMayJoinAGuest(t *testing.T) {
 		"start":                       guest.Restoring,
 		"restore start":               guest.Restoring,
 		"migrate restore start":       guest.Restoring,
+		"restore migrate start":       guest.Restoring,
 		"migrate start start":         guest.Restoring,
 		"restore start migrate":       guest.Restoring,
 	} {
