@@ -88,8 +88,8 @@ func (c Link) apply(s *State) (ChangeInfo, error) {
 	return s.addEntry(c.Directory, c.Name, file)
 }
 
-// Remove removes a name. Storage is freed later, by ReclaimFile. Removing the
-// last name of an attached image is refused.
+// Remove removes a name. Storage is freed later, by ReclaimFile. Removing
+// a name of an attached image is refused.
 type Remove struct {
 	Directory base.FileID
 	Name      string
@@ -108,7 +108,7 @@ func (c Remove) apply(s *State) (ChangeInfo, error) {
 	if file.LinkCount--; file.Type == TypeDirectory {
 		file.LinkCount = 0
 	}
-	if file.LinkCount == 0 && !c.Force {
+	if (file.LinkCount == 0 || s.recordsLostOpens()) && !c.Force { // A user reconnects by whichever name it has opened.
 		if err := s.checkNameUnused(c.Directory, file); err != nil {
 			return ChangeInfo{}, err
 		}

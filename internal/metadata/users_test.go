@@ -104,3 +104,12 @@ func TestSettingTheSizeRecallsALayoutBeyondIt(t *testing.T) {
 	mustApply(f, newWriteLayout(newRequester(appender), file, 1, 2))
 	requireConflict(f, SetAttributes{Requester: newRequester(other), File: file, Attributes: Attributes{Size: new(uint64(base.BlockSize))}}, appender)
 }
+
+func TestSharedImageWithAUserKeepsEachOfItsNames(t *testing.T) {
+	f := newFixture(t, 1)
+	open := f.openUnattached(f.connectNative("host0"), "image", "guest", true)
+	mustApply(f, Link{File: open.File, Directory: RootID, Name: "alias"})
+	f.createSharedFile("replacement")
+	requireError(f, Remove{Directory: RootID, Name: "image"}, ErrInUse)
+	requireError(f, Rename{SourceDirectory: RootID, SourceName: "replacement", TargetDirectory: RootID, TargetName: "image"}, ErrInUse)
+}
