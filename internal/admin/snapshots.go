@@ -35,7 +35,7 @@ const (
 	// SnapshotSeparator divides IMAGE@SNAP. No snapshot has it in its name, and no new image.
 	SnapshotSeparator = "@"
 	// ImportPrefix begins the name of the temporary image of an import.
-	ImportPrefix = ".import-"
+	ImportPrefix = base.ImportPrefix
 )
 
 // SplitSnapshotName divides IMAGE@SNAP. Without a separator, snapshot is empty.

@@ -134,7 +134,12 @@ func newImageExportDiffCommand() *cobra.Command {
 		progress := newProgressBar(s.stderr, "exporting "+s.arguments[0])
 		defer progress.finish()
 		return s.writeOutput(s.arguments[1], *overwrite, func(output io.Writer, _ *os.File) error {
-			err := s.runWithDifference(ctx, s.arguments[0], *fromSnapshot, func(ctx context.Context, d difference) error {
+			err := s.runWithDifference(ctx, s.arguments[0], *fromSnapshot, func(ctx context.Context, d difference) (err error) {
+				if d.older != nil && d.header.FromID == 0 { // It was taken before cluster version 8.
+					if d.header.FromID, err = transfer.ComputeContentID(ctx, d.older); err != nil {
+						return err
+					}
+				}
 				return transfer.ExportDiff(ctx, output, d.header, d.newer, d.older, progress.update)
 			})
 			if err != nil {
@@ -223,6 +228,11 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 	if err != nil {
 		return fmt.Errorf("the stream starts from snapshot %q: %w", d.stream.FromSnapshot, err)
 	}
+	if d.stream.FromID.IsOfData() && older != nil && !d.trustsBase {
+		if olderID, err = transfer.ComputeContentID(ctx, older); err != nil {
+			return err
+		}
+	}
 	if d.stream.FromID != 0 && d.stream.FromID != olderID && !d.trustsBase {
 		return fmt.Errorf("the stream starts from another snapshot named %q: its content id is %s, and that of image %q is %s; export from a snapshot that both have, or pass --trust-base if the two are equal",
 			d.stream.FromSnapshot, d.stream.FromID, d.name, olderID)
@@ -248,7 +258,9 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 		return err
 	}
 	writer, err := d.takeImage(ctx, image, size)
-	if err == nil {
+	if errors.Is(err, client.ErrInUse) {
+		return fmt.Errorf("another user has opened image %q, and the import has changed nothing: %w", d.name, err)
+	} else if err == nil {
 		progress := newProgressBar(d.stderr, "importing "+d.name)
 		err = transfer.ImportDiff(ctx, image, d.stream, progress.update)
 		progress.finish()

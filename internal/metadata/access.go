@@ -155,7 +155,7 @@ func (s *State) checkOwnership(a access) (isTake bool, err error) {
 	if err := ownership.checkWrite(a.Requester, Answers{}); err != nil {
 		return false, err
 	}
-	return ownership.needsTake(a.Attachment), nil
+	return ownership.needsTake(a.Attachment), s.checkImportHasNoReader(a.file.ID, a.Requester)
 }
 
 // checkAvailable fails while the storage of file may not be granted, written or freed.

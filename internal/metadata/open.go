@@ -104,6 +104,11 @@ func (c OpenFile) apply(s *State) (OpenResult, error) {
 	if result.File.IsSnapshot() && c.Access&ShareWrite != 0 {
 		return result, result.File.checkNotSnapshot()
 	}
+	if c.Access == ShareRead {
+		if err := s.checkNotImported(result.File.ID, ErrInUse); err != nil {
+			return result, err
+		}
+	}
 	open, err := c.reserveShare(s, result.File.ID)
 	if err != nil {
 		return result, err

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -85,6 +86,9 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 	}
 	err = ownership.admit(opener, c.Intent, s.dropUnfenced(c.File, c.Answers))
 	ownership.HasReportedRuns = ownership.HasReportedRuns && !opener.mayHaveUnreportedSave()
+	if err == nil && opener.Role == RoleReadOnly {
+		err = s.checkNotImported(c.File, ErrLiveMember)
+	}
 	switch {
 	case err != nil:
 	case opener.Role == RoleHolder:
@@ -144,7 +148,7 @@ func (c TakeImage) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	ownership := s.GetOwnership(c.File)
-	if err := ownership.checkWrite(c.Requester, s.dropUnfenced(c.File, c.Answers)); err != nil {
+	if err := cmp.Or(ownership.checkWrite(c.Requester, s.dropUnfenced(c.File, c.Answers)), s.checkImportHasNoReader(c.File, c.Requester)); err != nil {
 		return None{}, err
 	}
 	ownership.takeForWrite(c.Attachment)

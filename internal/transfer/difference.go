@@ -3,10 +3,13 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/base"
 )
 
 // ErrDifferent is the result of CheckEqual for different contents.
@@ -111,4 +114,24 @@ func CheckEqual(ctx context.Context, image, older *client.File) error {
 			return err
 		})
 	})
+}
+
+// ComputeContentID returns an id that depends only on the offsets and data of the blocks of image that are not zero.
+func ComputeContentID(ctx context.Context, image *client.File) (base.ContentID, error) {
+	digest := sha256.New()
+	hashRun := func(offset, _ int64, data []byte) error {
+		for block := range slices.Chunk(data, base.BlockSize) {
+			digest.Write(littleEndian.AppendUint64(nil, uint64(offset)))
+			digest.Write(block)
+			digest.Write(zeroBlock[len(block):base.BlockSize])
+			offset += base.BlockSize
+		}
+		return nil
+	}
+	err := VisitChanges(ctx, image, nil, func(changes []client.Region, _ int64) error {
+		return readInOrder(ctx, image, changes, func(region client.Region, data []byte) error {
+			return splitAtZeros(region.Offset, region.Length, data, hashRun)
+		})
+	})
+	return base.NewDataContentID(littleEndian.Uint64(digest.Sum(nil))), err
 }

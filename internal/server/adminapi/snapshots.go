@@ -13,7 +13,6 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/server/coordinator"
 )
 
@@ -164,7 +163,7 @@ func (l leader) rollBackImage(ctx context.Context, request admin.SnapshotRequest
 // releaseKilledImport ends the attachment of an 'image import-diff' whose lease has ended. Unlike an agent, it never returns to say so.
 func (l leader) releaseKilledImport(ctx context.Context, image base.FileID) {
 	for _, member := range l.GetOwnership(image).ListAttachments(metadata.Role.IsMember) {
-		if member.HasInstancePrefix(pki.AdminIdentity.Name, admin.ImportPrefix) && (member.Client == 0 || l.ExpireLapsedClient(member.Client)) {
+		if member.IsImport() && (member.Client == 0 || l.ExpireLapsedClient(member.Client)) {
 			// After a failure the member stays, and the rollback reports it.
 			_, _ = coordinator.ProposeExclusive(ctx, l.Coordinator, "release", image, metadata.ReleaseAttachment{File: image, Attachment: member.ID})
 		}

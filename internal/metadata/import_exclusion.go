@@ -1,0 +1,34 @@
+package metadata
+
+import (
+	"fmt"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
+
+// An import changes its image in place, through states that no snapshot has. From cluster version 8 it therefore
+// excludes readers for as long as it holds the image: its take fails beside one, and so does a reader's open beside it.
+
+// IsImport reports whether a belongs to 'image import' or 'image import-diff'.
+func (a Attachment) IsImport() bool { return a.HasInstancePrefix(base.AdminHost, base.ImportPrefix) }
+
+// checkNotImported precedes the admission of a reader. It wraps refusal.
+func (s *State) checkNotImported(id base.FileID, refusal error) error {
+	file, _ := s.files.Get(id)
+	if holder, _ := s.FindAttachment(id, file.Image.Writer); s.recordsLostOpens() && holder.Role == RoleHolder && holder.IsImport() {
+		return fmt.Errorf("%w: an import is writing image %q, or was killed and needs a rollback", refusal, file.Image.Name)
+	}
+	return nil
+}
+
+// checkImportHasNoReader precedes a write by requester.
+func (s *State) checkImportHasNoReader(id base.FileID, requester Requester) error {
+	if writer, _ := s.attachments.Get(id, requester.Attachment); writer.Role != RoleCandidate || !writer.IsImport() {
+		return nil
+	}
+	file, _ := s.files.Get(id)
+	if err := s.checkNoOtherReader(file, requester.Client); err != nil {
+		return fmt.Errorf("%w: %w", ErrLiveMember, err)
+	}
+	return nil
+}
