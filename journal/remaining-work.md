@@ -24,7 +24,6 @@ Model testers saw or read these, and had no time to script them.
 
 - With `--old-replica`, two random restores did not recognize the disk as old, and named no image. Servers that were lost within 2 s of a restore with `--discard-later-changes` left no readable archive, twice.
 - A layered relocation checks for a degraded destination only at its start.
-- Removing one hard link of a shared image skips the check of its users. `newFetchCall` applies a size without a check of the replies' order. `resendGuard` copies scattered writes without a bound.
 - A third-party rollback may hide the writes of the second before a key has its stamp slot. A failed `LogInAhead` is repeated only by a request.
 - `image diff` of 0.4.0 hung at cluster version 8, instead of failing.
 - Once in 96 faults, a guest that started 4 ms after its predecessor was killed got a read-only disk. The logs suggest that the predecessor had not exited.

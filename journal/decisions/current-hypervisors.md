@@ -66,6 +66,7 @@ Every front end is now checked, and only a memfd passes without evidence. It als
 | Refuse all memory that the command line does not explain | Every hot-plugged DIMM would stall its guest's disks, also those that run under 0.3.0 |
 | Try `F_SEAL_WRITE`, which fails beside a shared mapping | QEMU sets `F_SEAL_SEAL` |
 | Compare the sizes in `/proc/PID/status`, which anybody may read | QEMU's own private memory exceeds a small DIMM |
+| Ask the agent's own `/proc/self/pagemap` whether another process maps the page | Tried with two processes on one memfd. A private page that the peer had written was exclusive and zero, like a shared page that it had not touched. A private page that it had read looked shared |
 
 ## What QEMU 11.1.2 and libvirt 12.8 showed
 

@@ -1,4 +1,4 @@
-# A reader that opens during import-diff gets mixed data (open)
+# A reader that opens during import-diff gets mixed data
 
 A model tester reproduced it.
 
@@ -6,4 +6,8 @@ A model tester reproduced it.
 
 **Cause.** `updateImage` in `internal/cli/image_diff.go` excludes readers only at its own open.
 
-**Test.** `test/reproductions/testdata/reader_during_import_diff_gets_mixed_data.py`
+**Fix.** From cluster version 8 the servers refuse an import's take beside a reader, and a reader's open while an import holds the image (`internal/metadata/import_exclusion.go`).
+
+**Cost.** After a killed import, readers are refused until the rollback.
+
+**Test.** `TestImportAndReadersExcludeEachOther`, and `test/reproductions/testdata/reader_during_import_diff_gets_mixed_data.py`
