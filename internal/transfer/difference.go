@@ -119,18 +119,17 @@ func CheckEqual(ctx context.Context, image, older *client.File) error {
 // ComputeContentID returns an id that depends only on the offsets and data of the blocks of image that are not zero.
 func ComputeContentID(ctx context.Context, image *client.File) (base.ContentID, error) {
 	digest := sha256.New()
-	hashRun := func(offset, _ int64, data []byte) error {
-		for block := range slices.Chunk(data, base.BlockSize) {
-			digest.Write(littleEndian.AppendUint64(nil, uint64(offset)))
-			digest.Write(block)
-			digest.Write(zeroBlock[len(block):base.BlockSize])
-			offset += base.BlockSize
-		}
-		return nil
-	}
 	err := VisitChanges(ctx, image, nil, func(changes []client.Region, _ int64) error {
 		return readInOrder(ctx, image, changes, func(region client.Region, data []byte) error {
-			return splitAtZeros(region.Offset, region.Length, data, hashRun)
+			for block := range slices.Chunk(data, base.BlockSize) {
+				if !bytes.Equal(block, zeroBlock[:len(block)]) {
+					digest.Write(littleEndian.AppendUint64(nil, uint64(region.Offset)))
+					digest.Write(block)
+					digest.Write(zeroBlock[len(block):base.BlockSize])
+				}
+				region.Offset += base.BlockSize
+			}
+			return nil
 		})
 	})
 	return base.NewDataContentID(littleEndian.Uint64(digest.Sum(nil))), err
