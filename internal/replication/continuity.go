@@ -96,14 +96,16 @@ func (c *Core) answerCommitQuery(sender MemberID, query CommitQuery) {
 }
 
 // acceptCommitReport keeps the first report after the latest connection, which a log that lags reaches first.
+// A later one that the log contains supersedes it: the first may be of a log that its sender has abandoned, which no log ever reaches.
 func (c *Core) acceptCommitReport(sender MemberID, report CommitReport) {
 	state := &c.continuity
 	if report.Nonce != state.nonce {
 		return
 	}
 	c.acceptCompleteLog(report.CompleteLog)
-	if state.pendingReports[sender].connectionCount < state.connectionCount {
-		state.pendingReports[sender] = receivedReport{state.connectionCount, report.Commit}
+	received := receivedReport{state.connectionCount, report.Commit}
+	if state.pendingReports[sender].connectionCount < state.connectionCount || c.getContainedCount(received) > 0 {
+		state.pendingReports[sender] = received
 		c.collectReports()
 	}
 }

@@ -30,3 +30,21 @@ func TestOnlyUnbrokenConnectionsExcludeARevert(t *testing.T) {
 	s.requireConvergence()
 	requireExclusion(true, "after the return of the silent follower")
 }
+
+func TestReportOfAnAbandonedLogIsSuperseded(t *testing.T) {
+	s := newRevertScenario(t)
+	s.electLaggingPair(s.commit)
+	s.request(s.getLeader(), "after the revert")
+	clear(s.isolated)
+	s.leader.Start()
+	core := s.leader.Core()
+	for _, follower := range []string{s.first.Name(), s.second.Name()} {
+		core.ReportConnected(replication.NewMemberID(follower))
+	}
+	s.exchangePackets(4) // Both report an entry that only their logs have.
+	s.requireHealing()
+	s.runTicks(20)
+	if _, isLeader := core.LeaderTerm(); !isLeader || !core.DescribeContinuity().ExcludesRevert(core.GetAppliedMark().Index) {
+		t.Fatalf("the server with the complete log leads: %t, expected it to lead and to exclude a revert", isLeader)
+	}
+}
