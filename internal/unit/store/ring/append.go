@@ -70,7 +70,9 @@ func (e *engine) copyToSlot(p position, data []byte) {
 func (e *engine) indexNewChange(p position, added *entry) {
 	block := added.block()
 	if replaced := e.log.indexChange(p, added); replaced != nil && hasRule(ruleKeepTabledChecksum) {
-		added.previousChecksum = replaced.checksum
+		if added.previousChecksum = replaced.checksum; !replaced.isSwept && hasRule(ruleInheritTabledChecksum) {
+			added.previousChecksum = replaced.previousChecksum
+		}
 	} else if replaced == nil && added.kind() != ChangeDeallocate {
 		if _, isFreed := e.log.deallocations.getPosition(block); isFreed || !e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion()) {
 			added.target |= firstWriteFlag

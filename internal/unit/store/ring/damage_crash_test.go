@@ -86,11 +86,13 @@ func TestCrashAndDamageToAnyTwoFilesNeverGiveWrongData(t *testing.T) {
 							damageAnyFile(random, disk, []*SimulatedDisk{old, start}[random.IntN(2)], name)
 						}
 						recovered, minCount := &simulatedStore{t: t, history: s.history, capacity: s.capacity, mayHaveRebuiltEntries: true}, savedCount
-						if slices.Contains(damaged, logFileName) { // Only the flush counter shows a loss of the frames after the checkpoint.
+						if slices.Contains(damaged, logFileName) || isOnlyUndamagedCheckpointTorn(crashed, damaged) {
 							if _, err := openSimulatedEngine(disk.KillProcess(), s.capacity); errors.Is(err, ErrLogCorrupt) {
 								discardAndOverwrite(t, disk, s.Size())
 								return
 							}
+						}
+						if slices.Contains(damaged, logFileName) { // Only the flush counter shows a loss of the frames after the checkpoint.
 							minCount = startCount
 						}
 						recovered = recovered.reopen(disk)
@@ -108,6 +110,13 @@ func TestCrashAndDamageToAnyTwoFilesNeverGiveWrongData(t *testing.T) {
 			}
 		})
 	}
+}
+
+// isOnlyUndamagedCheckpointTorn reports whether damaged names two copies of the checkpoint, and the power loss has torn the third.
+func isOnlyUndamagedCheckpointTorn(crashed *SimulatedDisk, damaged []string) bool {
+	others := slices.DeleteFunc(slices.Clone(checkpointFileNames[:]), func(name string) bool { return slices.Contains(damaged, name) })
+	decoded, _ := decodeCheckpoint(crashed.copyBlock(others[0], 0))
+	return len(others) == 1 && decoded.Generation == 0
 }
 
 // discardAndOverwrite requires that a store whose corrupt log is discarded keeps what a resynchronization then writes.

@@ -118,11 +118,12 @@ func (e *engine) appendSurvivors(survivors []survivor, start, end, roundEnd posi
 	return survivors[:len(survivors)-max(gapCount, 0)]
 }
 
-// canFillGap reports whether the superseded write at p has space at home, and is the last change of its block in the round.
+// canFillGap reports whether the superseded write at p is swept, has space at home, and is the last change of its block in the round.
 // Copying it then has the same result as if its successor had come after the round.
 func (e *engine) canFillGap(p position, change *entry, roundEnd position) bool {
 	block := change.block()
-	return e.staging != nil && !change.isSuperseded(p, roundEnd) && e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion())
+	return e.staging != nil && change.isSwept && !change.isSuperseded(p, roundEnd) &&
+		e.home.getShard(block).getRecord(block.region()).allocated.hasBlock(block.indexInRegion())
 }
 
 // destageChanges writes the changes in [start, end) to their homes, and makes that durable (rule 6a). With mayRelocate, it appends some again instead.

@@ -69,8 +69,8 @@ type engine struct {
 	goal                    reclaimGoal
 	refusal                 sizeRefusal
 	incarnation             uint64
-	// sweptRegionCount counts the regions of the sweep in progress, or else of the last.
-	sweptRegionCount int
+	// loggedRegionCount counts the regions that had a change after the cursor swept when the last sweep began.
+	loggedRegionCount int
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
 

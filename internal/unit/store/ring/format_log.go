@@ -42,12 +42,15 @@ type entry struct {
 	target   uint64 // The kind (low 7 bits), firstWriteFlag, block count (16) and block (40).
 	number   Sequence
 	checksum Checksum
-	// previousChecksum is that of the version which this one replaced in the log, or 0 (rule 5c).
+	// previousChecksum is that of the block's last earlier version that a sweep has taken, or 0 if that had left the log (rule 5c).
 	previousChecksum Checksum
 	// successorDistance is 0, or how many slots later the block changes again. It is not stored, and unused for ChangeDeallocate.
 	successorDistance uint32
 	// relocationCount says how often destaging has appended this version again. It is not stored.
 	relocationCount uint8
+	// isSwept says that a sweep has taken this change, and for a ChangeDeallocate that this sweep has ended.
+	// It stays false if the change is skipped. It is not stored, and only Open and the sweep change it.
+	isSwept bool
 }
 
 // firstWriteFlag marks a change that fills a hole, and so has a claim on the reserve.

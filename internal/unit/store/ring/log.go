@@ -11,7 +11,7 @@ type logCursors struct {
 	tail position
 	// destaged is the start of the indexed changes: earlier ones are read from home.
 	destaged position
-	// swept is the end of the changes that the durable table reflects.
+	// swept is the end of the changes that the durable table reflects, or that the sweep has skipped. The table may reflect later ones.
 	swept position
 	// durable is the end of the frames that survive a power loss.
 	durable position
@@ -167,6 +167,20 @@ func (e *entry) isSuperseded(p, end position) bool {
 	return e.successorDistance != 0 && p+position(e.successorDistance) < end
 }
 
+func (l segmentList) getSuccessor(p position, change *entry) *entry {
+	return l.getEntry(p + position(change.successorDistance))
+}
+
+// canSkipSweep reports whether the change at p may leave the log without entering the table. Its durable successor (rule 5b)
+// must then tell a rebuild as much about the table's version of the block (rule 5c), and it must have no claim on the reserve.
+func (l *logState) canSkipSweep(p position, change *entry) bool {
+	if change.isFirstWrite() || !change.isSuperseded(p, l.durable) {
+		return false
+	}
+	successor := l.segments.getSuccessor(p, change)
+	return successor.kind() != ChangeDeallocate && successor.previousChecksum == change.previousChecksum
+}
+
 // needsDestaging reports false if the change at p has a successor that no crash can lose (rule 5b). Until a sweep has
 // applied that successor, a rebuild of the table needs this change's checksum, which a deallocation does not keep (rule 5c).
 func (l *logState) needsDestaging(p position, change *entry) bool {
@@ -174,6 +188,12 @@ func (l *logState) needsDestaging(p position, change *entry) bool {
 	if !hasRule(ruleSkipOnlyForDurable) {
 		durable = l.head
 	}
-	return !change.isSuperseded(p, durable) ||
-		!change.isSuperseded(p, l.swept) && l.segments.getEntry(p+position(change.successorDistance)).kind() == ChangeDeallocate
+	if !change.isSuperseded(p, durable) {
+		return true
+	}
+	if change.isSuperseded(p, l.swept) {
+		return false
+	}
+	successor := l.segments.getSuccessor(p, change)
+	return successor.kind() == ChangeDeallocate && !successor.isSwept
 }

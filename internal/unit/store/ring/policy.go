@@ -43,7 +43,7 @@ type logDemand struct {
 	newData uint64
 	// liveBlockCount counts the blocks whose current version is in the log.
 	liveBlockCount int
-	// sweptRegionCount counts the regions of the last sweep.
+	// sweptRegionCount is engine.loggedRegionCount.
 	sweptRegionCount int
 	isIdle, isMapped bool
 	// isImporting says that most recent changes are first writes.
@@ -103,7 +103,12 @@ func (c logCursors) countSweepMargin() position { return c.swept - c.tail + c.li
 
 // computeSweepWindow returns how many slots can be written from the start of a sweep until destaging needs its end.
 func computeSweepWindow(segmentCount int) position {
-	return position(segmentCount) * slotsPerSegment * 3 / 8
+	return position(segmentCount) * slotsPerSegment / 4
+}
+
+// computeSweepLength returns by how many slots a partial sweep advances. A shorter one skips more changes, but each ends with syncs and the directory.
+func computeSweepLength(segmentCount int) position {
+	return position(max(segmentCount/8, 1)) * slotsPerSegment
 }
 
 // isSweepDue is false for a short log, whose sweep is quick and starts only when destaging needs it.

@@ -49,7 +49,9 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	}
 	e.mutex.Lock()
 	if e.log.swept == e.log.tail {
-		e.goal.sweepEnd = e.log.durable
+		if !isSweepDue(e.log.logCursors, count) {
+			e.goal.sweepEnd = e.log.durable
+		}
 		e.sweepRequests.notify()
 	}
 	e.mutex.Unlock()

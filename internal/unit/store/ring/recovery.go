@@ -253,14 +253,16 @@ func (e *engine) replayLog() (err error) {
 				return err
 			}
 		}
-		if p >= log.swept {
-			e.chargeChange(logged)
-		}
 		if logged.kind() == ChangeInvalidate {
 			e.damagedRegions.Add(uint32(logged.block().region()))
 		}
 	}
 	log.buildIndexes()
+	for p, logged := range log.segments.listChanges(log.tail, log.head) {
+		if logged.isSwept = e.wasSwept(p, logged); !logged.isSwept {
+			e.chargeChange(logged)
+		}
+	}
 	return nil
 }
 

@@ -20,7 +20,7 @@ func (e *engine) measureSizeRange() sizeRange {
 	count := len(e.log.segments.list)
 	demand := logDemand{
 		capacity: e.options.Size, storedData: dataBytes + uint64(e.reserve.pendingBytes), freeSpace: availableBytes + uint64(count)*segmentStride,
-		newData: uint64(e.reserve.pendingBytes), liveBlockCount: e.log.blocks.count, sweptRegionCount: e.sweptRegionCount,
+		newData: uint64(e.reserve.pendingBytes), liveBlockCount: e.log.blocks.count, sweptRegionCount: e.loggedRegionCount,
 		isMapped: e.device.isMapped(), isIdle: e.log.head < e.goal.idleLimit, isImporting: e.log.isImporting(), logRatio: e.options.LogRatio,
 	}
 	if time.Since(e.refusal.time) < refusalDuration {

@@ -117,12 +117,21 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleCompleteInOrder:    func(s *simulatedStore) { overtakeACommit(s, nil) },
 	ruleSyncHomeFirst:      saveAndCutPower,
 	ruleDestageOnlyDurable: destageBesideAnUnflushedOverwrite,
-	ruleSkipOnlyForDurable: destageBesideAnUnflushedOverwrite,
+	ruleSkipOnlyForDurable: func(s *simulatedStore) {
+		s.saveChange(ChangeWrite, 0, 1)
+		s.sweepDurable() // A sweep would flush the overwrite.
+		s.appendChange(ChangeWrite, 0, 1)
+		s.destageDurable()
+		s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(1)
+	},
 	ruleCheckIncarnation:   replaceALostFrame,
 	ruleSyncRelocations:    relocateAndCutPower,
 	ruleRelocateOnlyIntact: relocateACorruptBlockBesideASavedRecord,
 	ruleRelocateOnlyLast:   overwriteDuringARelocation,
 
+	ruleInheritTabledChecksum:   skipOverwritesAndDestroyTables,
+	ruleSweepAllAfterOpen:       interruptSweepAndDestroyDirectories,
+	ruleUniqueSweepPosition:     loseDirectoryWriteOfSecondSweep,
 	ruleVerifySegmentDigest:     loseHeaderOverATornFrame,
 	ruleCheckpointAfterRecovery: replaceALostFrame,
 	ruleSyncTableFirst: func(s *simulatedStore) {

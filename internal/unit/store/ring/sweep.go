@@ -9,80 +9,45 @@ import (
 // pagesPerDepth pages are written back together for each unit of the pacer's depth.
 const pagesPerDepth = 8
 
-// sweeper puts durable changes in the table, far ahead of destaging, so that each page is written
+// sweeper puts durable changes in the table, ahead of destaging, so that a page is written at most about
 // once for each pass of the log and not once for each block. It also allocates their home blocks.
 type sweeper struct {
 	limit stepLimit
 	mutex sync.Mutex
-	// The sweep in progress covers [start, end), and has applied keys[:appliedCount]. keys is nil between sweeps.
-	start, end   position
+	// The sweep in progress advances the cursor swept from start to end. Its pages have every change before reflected.
+	start, end, reflected position
+	// It has applied keys[:appliedCount]. keys is nil between sweeps.
 	keys         []sweepKey
 	appliedCount int
-	page         [blockSize]byte
-	readFailure  readFailure
-	pacer        pacer
-}
-
-// sweepKey is a region and the distance of a change from the start of the sweep. It sorts by page, and then by age.
-type sweepKey uint64
-
-func (k sweepKey) region() regionNumber { return regionNumber(k >> 32) }
-func (k sweepKey) distance() position   { return position(uint32(k)) }
-
-// sortByRegion is a stable radix sort, which overwrites keys. A comparison sort kept a processor for milliseconds.
-func sortByRegion(keys []sweepKey) []sweepKey {
-	var usedBits sweepKey
-	for _, key := range keys {
-		usedBits |= key
-	}
-	sorted := make([]sweepKey, len(keys))
-	for shift := 32; usedBits>>shift != 0; shift += 8 {
-		var starts [1 + 1<<8]int
-		for _, key := range keys {
-			starts[1+int(uint8(key>>shift))]++
-		}
-		for digit := range 1 << 8 {
-			starts[digit+1] += starts[digit]
-		}
-		for _, key := range keys {
-			digit := uint8(key >> shift)
-			sorted[starts[digit]] = key
-			starts[digit]++
-		}
-		keys, sorted = sorted, keys
-	}
-	return keys
-}
-
-// countRegionKeys returns the length of the prefix of keys that covers regionCount regions, or all.
-func countRegionKeys(keys []sweepKey, regionCount int) (count int) {
-	for ; count < len(keys); count++ {
-		if count > 0 && keys[count].region() != keys[count-1].region() {
-			if regionCount--; regionCount == 0 {
-				break
-			}
-		}
-	}
-	return count
+	// deallocations are those among keys.
+	deallocations []*entry
+	page          [blockSize]byte
+	readFailure   readFailure
+	pacer         pacer
 }
 
 // sweepIfDue wakes the destager once it has swept.
 func (e *engine) sweepIfDue() (hasProgress bool, err error) {
 	e.mutex.Lock()
-	end := e.goal.sweepEnd
-	if isSweepDue(e.log.logCursors, len(e.log.segments.list)) {
-		end = e.log.durable
+	minEnd := e.goal.sweepEnd
+	isPartial := minEnd <= e.log.swept && isSweepDue(e.log.logCursors, len(e.log.segments.list))
+	if isPartial {
+		minEnd = e.log.swept + 1
 	}
 	e.mutex.Unlock()
-	if hasProgress, err = e.sweepTable(end); hasProgress {
+	if hasProgress, err = e.runSweep(minEnd, isPartial); hasProgress {
 		e.destageRequests.notify()
 	}
 	return hasProgress, err
 }
 
-// sweepTable advances swept to the last durable change, unless it has reached minEnd. If
-// the sweep is postponed, the next call continues it. An error fails the store.
+// sweepTable is runSweep for a complete sweep.
 func (e *engine) sweepTable(minEnd position) (hasSwept bool, err error) {
+	return e.runSweep(minEnd, false)
+}
+
+// runSweep advances swept, unless it has reached minEnd. If the sweep is postponed, the next call continues it. An error fails the store.
+func (e *engine) runSweep(minEnd position, isPartial bool) (hasSwept bool, err error) {
 	s := &e.sweeper
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -91,7 +56,7 @@ func (e *engine) sweepTable(minEnd position) (hasSwept bool, err error) {
 		return false, err
 	}
 	if s.keys == nil {
-		err = e.beginSweep(cursors.swept)
+		err = e.beginSweep(isPartial)
 	}
 	for err == nil && s.appliedCount < len(s.keys) {
 		err = e.updateNextPages()
@@ -103,40 +68,6 @@ func (e *engine) sweepTable(minEnd position) (hasSwept bool, err error) {
 		return false, nil
 	}
 	return err == nil, e.recordFailure(err) // A second sync would not report the error again.
-}
-
-// beginSweep takes only changes that a checkpoint calls durable, so no recovery can end the log before a position in the table (rule 5a).
-// That checkpoint also has the current roots, to which the pages refer.
-func (e *engine) beginSweep(start position) error {
-	s := &e.sweeper
-	cursors, _ := e.getLogSnapshot()
-	if last := e.checkpoints.getLast(); last.Durable < cursors.durable || last.Swept < start {
-		if err := e.writeCheckpoint(nil); err != nil {
-			return err
-		}
-	}
-	s.start, s.end, s.appliedCount = start, cursors.durable, 0
-	if !hasRule(ruleDestageOnlyDurable) {
-		s.end = cursors.head
-	}
-	e.waitForReaders()
-	s.keys = make([]sweepKey, 0, s.end-start)
-	e.forEachSegmentLocked(start, s.end, func(partStart, partEnd position) {
-		for p, change := range e.log.segments.listChanges(partStart, partEnd) {
-			if change.isFirstWrite() || !change.isSuperseded(p, s.end) {
-				s.keys = append(s.keys, sweepKey(change.block().region())<<32|sweepKey(p-start))
-			}
-		}
-	})
-	s.keys = sortByRegion(s.keys)
-	regionCount := 0
-	for keys := s.keys; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
-		regionCount++
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.sweptRegionCount = regionCount
-	return nil
 }
 
 // selectBatchSize returns how many pages may be dirty at a time. A sync of the log, or a commit of the file system's journal, can wait for them.
@@ -208,16 +139,16 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	for _, key := range keys {
 		change := segments.getEntry(s.start + key.distance())
 		page.setVersions(change.block().indexInRegion(), int(change.endBlock()-change.block()), change.getVersion())
-		if change.isFirstWrite() {
+		if key&reserveClaimFlag != 0 {
 			firstWrites.addBlock(change.block().indexInRegion())
 			settledBytes += blockSize
 		}
 	}
-	record := page.computeRecord(s.end, owner.getRecord(region), Sequence(e.mirroredSequence.Load()))
+	record := page.computeRecord(s.reflected, owner.getRecord(region), Sequence(e.mirroredSequence.Load()))
 	for index := range firstWrites {
 		firstWrites[index] &= record.allocated[index]
 	}
-	address.sealSectors(page, allSectors, s.end)
+	address.sealSectors(page, allSectors, s.reflected)
 	e.exchangeReserve(settledBytes)
 	err := e.allocateBlocks(region, &firstWrites)
 	if err == nil && !hasSpace && e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
@@ -276,11 +207,14 @@ func (e *engine) finishSweep() error {
 	defer e.checkpoints.mutex.Unlock()
 	for _, group := range groups {
 		owner := e.home.getGroupOwner(group)
-		owner.setRoot(group, owner.groups[e.home.layout.getIndexInShard(group)].computeRoot(s.end))
+		owner.setRoot(group, owner.groups[e.home.layout.getIndexInShard(group)].computeRoot(s.reflected))
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.log.swept, s.keys = s.end, nil
+	for _, applied := range s.deallocations {
+		applied.isSwept = true
+	}
+	e.log.swept, s.keys, s.deallocations = s.end, nil, nil
 	return nil
 }
 
@@ -292,7 +226,7 @@ func (e *engine) writeGroups(groups []groupNumber) error {
 					return err
 				}
 			}
-			return e.writeGroup(group, e.sweeper.end)
+			return e.writeGroup(group, e.sweeper.reflected)
 		})
 		if err != nil {
 			return err
