@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -71,6 +72,8 @@ type engine struct {
 	incarnation             uint64
 	// loggedRegionCount counts the regions that had a change after the cursor swept when the last sweep began.
 	loggedRegionCount int
+	// recentPageCount is the most pages of any sweep, less an eighth for each later one.
+	recentPageCount int
 	// The heads at the cursors head, sealed and durable.
 	appendedHead, sealedHead, durableHead Head
 
@@ -125,6 +128,7 @@ func (e *engine) forEachSegmentLocked(start, end position, visit func(start, end
 		e.mutex.Lock()
 		visit(start, min(end, start.segmentEnd()))
 		e.mutex.Unlock()
+		runtime.Gosched() // A writer that Unlock has woken would otherwise find the mutex taken again, for 1 ms.
 	}
 }
 

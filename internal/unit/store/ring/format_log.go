@@ -49,7 +49,7 @@ type entry struct {
 	// relocationCount says how often destaging has appended this version again. It is not stored.
 	relocationCount uint8
 	// isSwept says that a sweep has taken this change, and for a ChangeDeallocate that this sweep has ended.
-	// It stays false if the change is skipped. It is not stored, and only Open and the sweep change it.
+	// It stays false if the change is skipped. It is not stored. Once its record is appended, only the sweep changes it.
 	isSwept bool
 }
 

@@ -25,9 +25,9 @@ func computeRoundDepth(freeCount position, segmentCount int) int {
 }
 
 // computeSweepDepth returns the depth at which a sweep, of whose pages pendingFraction is left, ends before destaging needs it.
-func computeSweepDepth(cursors logCursors, segmentCount int, pendingFraction float64) int {
+func computeSweepDepth(cursors logCursors, segmentCount int, window position, pendingFraction float64) int {
 	const finishFraction = 0.2 // For the syncs and the directory.
-	neededCount := float64(computeSweepWindow(segmentCount)) * (finishFraction + (1-finishFraction)*pendingFraction)
+	neededCount := float64(window) * (finishFraction + (1-finishFraction)*pendingFraction)
 	return computeDepth((float64(cursors.countSweepMargin()) - float64(computeFreeTarget(segmentCount))) / neededCount)
 }
 

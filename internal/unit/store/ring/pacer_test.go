@@ -57,14 +57,14 @@ func TestDestagingDeepensOnlyWhenSlotsRunOutOrTheStoreIsIdle(t *testing.T) {
 func TestBackgroundWorkHasItsFullDepthWhileWritesStillHaveSlots(t *testing.T) {
 	t.Parallel()
 	const segmentCount = 256
-	freeTarget, window := computeFreeTarget(segmentCount), computeSweepWindow(segmentCount)
+	freeTarget, window := computeFreeTarget(segmentCount), computeSweepWindow(segmentCount, 0)
 	roundLength := computeRoundLength(segmentCount, maxPacedDepth, 0)
 	for name, test := range map[string]struct{ actual, expected int }{
 		"round at the target":            {computeRoundDepth(freeTarget, segmentCount), minPacedDepth},
 		"round with slots for two":       {computeRoundDepth(2*roundLength, segmentCount), maxPacedDepth},
-		"sweep at its start":             {computeSweepDepth(logCursors{limit: freeTarget + window}, segmentCount, 1), minPacedDepth},
-		"sweep ahead of its schedule":    {computeSweepDepth(logCursors{limit: freeTarget + window/2}, segmentCount, 0.25), minPacedDepth},
-		"sweep that destaging waits for": {computeSweepDepth(logCursors{limit: freeTarget}, segmentCount, 0.25), maxPacedDepth},
+		"sweep at its start":             {computeSweepDepth(logCursors{limit: freeTarget + window}, segmentCount, window, 1), minPacedDepth},
+		"sweep ahead of its schedule":    {computeSweepDepth(logCursors{limit: freeTarget + window/2}, segmentCount, window, 0.25), minPacedDepth},
+		"sweep that destaging waits for": {computeSweepDepth(logCursors{limit: freeTarget}, segmentCount, window, 0.25), maxPacedDepth},
 	} {
 		if test.actual != test.expected {
 			t.Errorf("%s: the depth is %d, expected %d", name, test.actual, test.expected)

@@ -101,20 +101,16 @@ func computeRoundLength(segmentCount, depth, checkpointSize int) position {
 // countSweepMargin returns how many slots can be written before the log is full unless a sweep ends.
 func (c logCursors) countSweepMargin() position { return c.swept - c.tail + c.limit - c.head }
 
-// computeSweepWindow returns how many slots can be written from the start of a sweep until destaging needs its end.
-func computeSweepWindow(segmentCount int) position {
-	return position(segmentCount) * slotsPerSegment / 4
+// computeSweepWindow returns how many slots can be written from the start of a sweep of about pageCount pages
+// until destaging needs its end. The later a sweep starts, the more changes it skips.
+func computeSweepWindow(segmentCount, pageCount int) position {
+	slotCount := segmentCount * slotsPerSegment
+	return position(min(max(pageCount*slotsPerSweptRegion, slotCount/16), slotCount/2))
 }
 
 // computeSweepLength returns by how many slots a partial sweep advances. A shorter one skips more changes, but each ends with syncs and the directory.
 func computeSweepLength(segmentCount int) position {
 	return position(max(segmentCount/8, 1)) * slotsPerSegment
-}
-
-// isSweepDue is false for a short log, whose sweep is quick and starts only when destaging needs it.
-func isSweepDue(cursors logCursors, segmentCount int) bool {
-	return segmentCount > 2*minSegmentCount && cursors.countSweepMargin() < computeSweepWindow(segmentCount)+computeFreeTarget(segmentCount) &&
-		cursors.durable-cursors.swept > position(segmentCount)*slotsPerSegment/4
 }
 
 // isDrainWorthwhile reports whether destaging the whole log releases more blocks than it can write.

@@ -32,10 +32,10 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	defer e.destager.mutex.Unlock()
 	e.mutex.Lock()
 	cursors, count, goal, err := e.log.logCursors, len(e.log.segments.list), e.goal, e.failure
-	e.mutex.Unlock()
-	if isSweepDue(cursors, count) {
+	if e.isSweepDue() {
 		e.sweepRequests.notify()
 	}
+	e.mutex.Unlock()
 	isShort := cursors.limit-cursors.head < computeFreeTarget(count)
 	if err != nil || !isShort && !goal.isOversized && cursors.tail >= goal.drainEnd {
 		return false, err
@@ -49,7 +49,7 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	}
 	e.mutex.Lock()
 	if e.log.swept == e.log.tail {
-		if !isSweepDue(e.log.logCursors, count) {
+		if !e.isSweepDue() {
 			e.goal.sweepEnd = e.log.durable
 		}
 		e.sweepRequests.notify()

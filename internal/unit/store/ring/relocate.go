@@ -77,7 +77,8 @@ func (e *engine) appendRelocations(relocations []relocation, writes []transfer) 
 	e.appendRecordLocked(Record{Changes: changes})
 	for _, original := range originals {
 		p, _ := log.findChange(original.block())
-		log.segments.getEntry(p).relocationCount = original.relocationCount + 1
+		relocated := log.segments.getEntry(p)
+		relocated.relocationCount, relocated.isSwept = original.relocationCount+1, true // The table has this version already.
 	}
 	e.destagedBytes.Add(uint64(len(changes)) * blockSize)
 	return writes

@@ -16,6 +16,8 @@ type sweeper struct {
 	mutex sync.Mutex
 	// The sweep in progress advances the cursor swept from start to end. Its pages have every change before reflected.
 	start, end, reflected position
+	// window is the result of getSweepWindow at its start.
+	window position
 	// It has applied keys[:appliedCount]. keys is nil between sweeps.
 	keys         []sweepKey
 	appliedCount int
@@ -26,11 +28,23 @@ type sweeper struct {
 	pacer         pacer
 }
 
+// getSweepWindow expects as many pages as the largest recent sweep, and one for each block of the reserve. The caller holds e.mutex.
+func (e *engine) getSweepWindow() position {
+	return computeSweepWindow(len(e.log.segments.list), e.recentPageCount+int(e.reserve.pendingBytes/blockSize))
+}
+
+// isSweepDue is false for a short log, whose sweep is quick and starts only when destaging needs it. The caller holds e.mutex.
+func (e *engine) isSweepDue() bool {
+	log, segmentCount := &e.log, len(e.log.segments.list)
+	return segmentCount > 2*minSegmentCount && log.countSweepMargin() < e.getSweepWindow()+computeFreeTarget(segmentCount) &&
+		log.durable-log.swept > position(segmentCount)*slotsPerSegment/4
+}
+
 // sweepIfDue wakes the destager once it has swept.
 func (e *engine) sweepIfDue() (hasProgress bool, err error) {
 	e.mutex.Lock()
 	minEnd := e.goal.sweepEnd
-	isPartial := minEnd <= e.log.swept && isSweepDue(e.log.logCursors, len(e.log.segments.list))
+	isPartial := minEnd <= e.log.swept && e.isSweepDue()
 	if isPartial {
 		minEnd = e.log.swept + 1
 	}
@@ -75,7 +89,7 @@ func (e *engine) selectBatchSize() int {
 	cursors, segments := e.getLogSnapshot()
 	s := &e.sweeper
 	pendingFraction := 1 - float64(s.appliedCount)/float64(len(s.keys))
-	return pagesPerDepth * s.pacer.selectDepth(cursors.head, e.isReadingDisk(), computeSweepDepth(cursors, len(segments.list), pendingFraction))
+	return pagesPerDepth * s.pacer.selectDepth(cursors.head, e.isReadingDisk(), computeSweepDepth(cursors, len(segments.list), s.window, pendingFraction))
 }
 
 func (e *engine) updateNextPages() error {

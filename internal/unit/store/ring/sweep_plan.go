@@ -20,6 +20,13 @@ func (e *engine) beginSweep(isPartial bool) error {
 		s.end = s.reflected
 	}
 	s.keys = sortByRegion(s.keys)
+	pageCount := 0
+	for keys := s.keys; len(keys) > 0; keys = keys[countRegionKeys(keys, 1):] {
+		pageCount++
+	}
+	e.mutex.Lock()
+	s.window, e.recentPageCount = e.getSweepWindow(), max(pageCount, e.recentPageCount*7/8)
+	e.mutex.Unlock()
 	// No recovery may end the log before a position in the table (rule 5a).
 	if hasRule(ruleDestageOnlyDurable) {
 		if _, err := Sync(e); err != nil {

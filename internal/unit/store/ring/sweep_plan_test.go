@@ -134,6 +134,7 @@ func TestSkippedChangeFillsNoGapAtHome(t *testing.T) {
 	s.saveNextSegment()
 	s.saveChange(ChangeWrite, BlocksPerRegion-2, 2)
 	s.sweepPartially()
+	require.NoError(t, s.writeCheckpoint(nil))
 	s = s.reopen(s.disk.KillProcess())
 	s.destageSwept()
 	s.damagePages(tableFileNames[:], zeroBytes)
