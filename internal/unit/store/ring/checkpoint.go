@@ -167,7 +167,7 @@ func (e *engine) writeCheckpointLocked(change func(*checkpointHeader)) error {
 	}
 	e.log.checkInvariants()
 	next.Incarnation, next.Size, next.DurableHead = e.incarnation, e.options.Size, e.durableHead
-	next.Tail, next.Swept, next.Durable = e.log.tail, e.log.swept, e.log.durable
+	next.Tail, next.Swept, next.Durable, next.SweepPlan = e.log.tail, e.log.swept, e.log.durable, e.sweepPlan
 	segments, limit, err := e.log.segments, e.log.segments.end(), e.failure
 	if !hasRule(ruleCheckpointBeforeReuse) {
 		e.log.limit = limit

@@ -81,6 +81,7 @@ func (l *directoryLoader) loadGroup(owner *shard, group groupNumber, copies page
 		}
 	}
 	if !isComplete {
+		l.sweepPlan = sweepPlan{} // A lost record does not tell which changes its page has.
 		l.options.Logger.Error("both copies of a page of the store's directory are damaged, and so is its table", "offset", layout.getFirstRegion(group).firstBlock().Offset())
 	} else if lost != 0 || l.mode == recoverWithoutCheckpoint || !bytes.Equal(copies.contents[0], copies.contents[1]) {
 		l.hasRepairs = true

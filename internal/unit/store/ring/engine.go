@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -70,6 +69,7 @@ type engine struct {
 	goal                    reclaimGoal
 	refusal                 sizeRefusal
 	incarnation             uint64
+	sweepPlan               sweepPlan
 	// loggedRegionCount counts the regions that had a change after the cursor swept when the last sweep began.
 	loggedRegionCount int
 	// recentPageCount is the most pages of any sweep, less an eighth for each later one.
@@ -128,7 +128,6 @@ func (e *engine) forEachSegmentLocked(start, end position, visit func(start, end
 		e.mutex.Lock()
 		visit(start, min(end, start.segmentEnd()))
 		e.mutex.Unlock()
-		runtime.Gosched() // A writer that Unlock has woken would otherwise find the mutex taken again, for 1 ms.
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	// formatVersion 2 adds the fields that follow checkpointHeader.Annotation. Release 0.4.0 has version 1.
 	formatVersion = 2
 	// version2FieldsSize is the size of those fields.
-	version2FieldsSize = 8 + 1
+	version2FieldsSize = 8 + 1 + 17
 	// knownFeatures has the feature flags that this release implements. A store that uses any other is refused.
 	knownFeatures = 0
 
@@ -53,6 +53,7 @@ type checkpointHeader struct {
 	Annotation               [MaxAnnotationSize]byte
 	Mirrored                 Sequence // See Store.RaiseMirroredSequence.
 	HasFullLayout            bool
+	SweepPlan                sweepPlan
 }
 
 func (h *checkpointHeader) getLayout() directoryLayout {

@@ -171,13 +171,14 @@ func (l segmentList) getSuccessor(p position, change *entry) *entry {
 	return l.getEntry(p + position(change.successorDistance))
 }
 
-// canSkipSweep reports whether the change at p may leave the log without entering the table. Its durable successor (rule 5b)
-// must then tell a rebuild as much about the table's version of the block (rule 5c), and it must have no claim on the reserve.
-func (l *logState) canSkipSweep(p position, change *entry) bool {
-	if change.isFirstWrite() || !change.isSuperseded(p, l.durable) {
+// canSkipSweep reports whether the change at p may leave the log without entering the table. It needs a successor before horizon,
+// which tells a rebuild as much about the table's version of the block (rule 5g), and no claim on the reserve.
+func (l segmentList) canSkipSweep(p, horizon position) bool {
+	change := l.getEntry(p)
+	if change.isFirstWrite() || !change.isSuperseded(p, horizon) {
 		return false
 	}
-	successor := l.segments.getSuccessor(p, change)
+	successor := l.getSuccessor(p, change)
 	return successor.kind() != ChangeDeallocate && successor.previousChecksum == change.previousChecksum
 }
 

@@ -17,6 +17,7 @@ const (
 	slotsPerLiveBlock = 3
 	// slotsPerSweptRegion more slots make the sweeps of a sparse working set rare, for each writes two pages per region.
 	slotsPerSweptRegion = 6
+	minSweepPageCount   = 512
 	// mappedLogRatio is the size of a log on tmpfs over the stored data. With the table, a store then takes under 1.25 times its data.
 	mappedLogRatio = 0.19
 	// The log leaves minSpaceMargin bytes and a part in spaceMarginDivisor of the free space, for others to use while it shrinks.
@@ -111,6 +112,12 @@ func computeSweepWindow(segmentCount, pageCount int) position {
 // computeSweepLength returns by how many slots a partial sweep advances. A shorter one skips more changes, but each ends with syncs and the directory.
 func computeSweepLength(segmentCount int) position {
 	return position(max(segmentCount/8, 1)) * slotsPerSegment
+}
+
+// computeSweepPageLimit returns how many pages a partial sweep can write before the log is full. So writers
+// that outrun the sweeps wait briefly and often. Each sweep also writes the checkpoint, so the least grows with that.
+func computeSweepPageLimit(cursors logCursors, checkpointSize int) int {
+	return max(int(cursors.countSweepMargin())/slotsPerSweptRegion, minSweepPageCount, 16*checkpointSize/blockSize)
 }
 
 // isDrainWorthwhile reports whether destaging the whole log releases more blocks than it can write.

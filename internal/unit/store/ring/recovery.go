@@ -54,6 +54,7 @@ func createEngineFiles(target device) error {
 // newCheckpoint describes an empty log of the minimum size.
 func newCheckpoint() checkpoint {
 	first := checkpoint{checkpointHeader: checkpointHeader{Generation: firstGeneration, Incarnation: rand.Uint64(), HasFullLayout: true}}
+	first.SweepPlan.AllowsPartial = true
 	for number := range segmentNumber(minSegmentCount) {
 		first.segments = append(first.segments, segmentState{number: number})
 	}
@@ -187,14 +188,14 @@ func (e *engine) checkLogSize(mode recoveryMode) error {
 }
 
 // closeDamagedLog ends the log with a segment, so that summaries can describe all of it. The next sweep
-// starts at the tail, because the table may have the successor of a change, which the log has lost.
+// is complete and starts at the tail, because the table may have the successor of a change, which the log has lost.
 func (e *engine) closeDamagedLog() {
 	log := &e.log
 	if log.durable.slot() > 0 {
 		clear(log.segments.getSegment(log.durable).entries[log.durable.slot():])
 		log.durable = log.durable.segmentEnd()
 	}
-	log.swept = log.tail
+	log.swept, e.sweepPlan = log.tail, sweepPlan{}
 }
 
 // loadDirectoryAlone starts an empty log over the shards that exist.
@@ -228,7 +229,7 @@ func (e *engine) loadDirectoryAlone(loader *directoryLoader) error {
 func (e *engine) restoreCheckpoint(last checkpoint) {
 	log := &e.log
 	e.checkpoints.last, e.incarnation, e.durableHead = last.checkpointHeader, last.Incarnation, last.DurableHead
-	e.home.layout = last.getLayout()
+	e.home.layout, e.sweepPlan = last.getLayout(), last.SweepPlan
 	e.mirroredSequence.Store(uint64(last.Mirrored))
 	log.segments.start = last.Tail.segmentStart()
 	for _, state := range last.segments {

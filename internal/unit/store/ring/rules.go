@@ -21,7 +21,7 @@ const (
 	ruleRelocateOnlyIntact      mutation.Protection = "store-5e-relocate-only-intact"
 	ruleRelocateOnlyLast        mutation.Protection = "store-5f-relocate-only-last"
 	ruleInheritTabledChecksum   mutation.Protection = "store-5g-inherit-tabled-checksum"
-	ruleSweepAllAfterOpen       mutation.Protection = "store-5h-sweep-all-after-open"
+	ruleRepeatInterruptedSweep  mutation.Protection = "store-5h-repeat-interrupted-sweep"
 	ruleUniqueSweepPosition     mutation.Protection = "store-5i-unique-sweep-position"
 	ruleSyncHomeFirst           mutation.Protection = "store-6a-sync-home-first"
 	ruleSyncTableFirst          mutation.Protection = "store-6b-sync-table-first"

@@ -130,7 +130,7 @@ var ruleScenarios = map[mutation.Protection]func(s *simulatedStore){
 	ruleRelocateOnlyLast:   overwriteDuringARelocation,
 
 	ruleInheritTabledChecksum:   skipOverwritesAndDestroyTables,
-	ruleSweepAllAfterOpen:       interruptSweepAndDestroyDirectories,
+	ruleRepeatInterruptedSweep:  interruptSweepAndDestroyDirectories,
 	ruleUniqueSweepPosition:     loseDirectoryWriteOfSecondSweep,
 	ruleVerifySegmentDigest:     loseHeaderOverATornFrame,
 	ruleCheckpointAfterRecovery: replaceALostFrame,

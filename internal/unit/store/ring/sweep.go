@@ -228,7 +228,8 @@ func (e *engine) finishSweep() error {
 	for _, applied := range s.deallocations {
 		applied.isSwept = true
 	}
-	e.log.swept, s.keys, s.deallocations = s.end, nil, nil
+	e.log.swept, e.sweepPlan = s.end, sweepPlan{AllowsPartial: true}
+	s.keys, s.deallocations = nil, nil
 	return nil
 }
 

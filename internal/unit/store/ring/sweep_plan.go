@@ -1,23 +1,47 @@
 package ring
 
-import "github.com/RoaringBitmap/roaring/v2"
+import (
+	"math"
+	"runtime"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// sweepPlan describes the sweep in progress. The checkpoint has it before the sweep writes a page,
+// so the first sweep after a crash includes every region of the interrupted one (rule 5h). The zero value demands a complete sweep.
+type sweepPlan struct {
+	AllowsPartial bool
+	// End is where the sweep leaves the cursor swept, or 0 between sweeps.
+	End position
+	// Horizon is the end of the durable successors for which it skips a change.
+	Horizon position
+}
 
 // beginSweep plans a sweep. A complete one takes every change up to the head.
 //
-// A partial one advances the cursor swept by computeSweepLength. It selects the regions with a change there that cannot
-// be skipped, and takes all changes of those up to the head. So a page is written only when the tail nears its oldest
-// live change, and never while its blocks are overwritten within the log.
+// A partial one selects the regions with a change shortly after the cursor swept that cannot be skipped, and takes
+// all changes of those up to the head. So a page is written only when the tail nears its oldest live change,
+// and never while its blocks are overwritten within the log.
 func (e *engine) beginSweep(isPartial bool) error {
 	s := &e.sweeper
-	cursors, segments := e.getLogSnapshot()
-	s.start, s.end, s.appliedCount = cursors.swept, (cursors.swept + computeSweepLength(len(segments.list))).segmentStart(), 0
-	// Only a complete sweep is sure to repeat one that a crash has interrupted, and to replace the versions of discarded frames (rule 5h).
-	mayBeInterrupted := s.start < e.firstStaged && hasRule(ruleSweepAllAfterOpen)
-	if isPartial && !mayBeInterrupted && s.end < cursors.durable && cursors.head < cursors.limit {
-		e.takeChanges(e.selectRegions(s.start, s.end))
+	checkpointSize := e.checkpoints.getSize()
+	e.mutex.Lock()
+	cursors, plan, maxPageCount := e.log.logCursors, e.sweepPlan, math.MaxInt
+	isPartial = isPartial && plan.AllowsPartial && cursors.head < cursors.limit
+	if plan.End <= cursors.swept || !hasRule(ruleRepeatInterruptedSweep) {
+		plan.End, plan.Horizon = (cursors.swept + computeSweepLength(len(e.log.segments.list))).segmentStart(), cursors.durable
+		maxPageCount = computeSweepPageLimit(cursors, checkpointSize)
+	}
+	e.mutex.Unlock()
+	s.start, s.appliedCount = cursors.swept, 0
+	if isPartial && plan.End < cursors.durable {
+		var selected *roaring.Bitmap
+		selected, plan.End = e.selectRegions(s.start, plan, maxPageCount)
+		e.takeChanges(selected)
+		s.end = plan.End
 	} else {
 		e.takeChanges(nil)
-		s.end = s.reflected
+		s.end, plan = s.reflected, sweepPlan{}
 	}
 	s.keys = sortByRegion(s.keys)
 	pageCount := 0
@@ -25,7 +49,8 @@ func (e *engine) beginSweep(isPartial bool) error {
 		pageCount++
 	}
 	e.mutex.Lock()
-	s.window, e.recentPageCount = e.getSweepWindow(), max(pageCount, e.recentPageCount*7/8)
+	s.window, e.sweepPlan = e.getSweepWindow(), plan
+	e.recentPageCount = max(pageCount, e.recentPageCount*7/8)
 	e.mutex.Unlock()
 	// No recovery may end the log before a position in the table (rule 5a).
 	if hasRule(ruleDestageOnlyDurable) {
@@ -34,20 +59,24 @@ func (e *engine) beginSweep(isPartial bool) error {
 		}
 	}
 	e.waitForReaders()
-	return e.writeCheckpoint(nil) // It also has the current roots, to which the pages refer.
+	return e.writeCheckpoint(nil) // It has the plan, and the current roots, to which the pages refer.
 }
 
 // selectRegions returns the regions whose pages must be written before the changes in [start, end) leave the log.
-func (e *engine) selectRegions(start, end position) *roaring.Bitmap {
-	selected := roaring.New()
-	e.forEachSegmentLocked(start, end, func(partStart, partEnd position) {
-		for p, change := range e.log.segments.listChanges(partStart, partEnd) {
-			if !change.isSwept && !e.log.canSkipSweep(p, change) {
+// end is plan.End, or that of the segment with which they reach maxCount.
+func (e *engine) selectRegions(start position, plan sweepPlan, maxCount int) (selected *roaring.Bitmap, end position) {
+	selected = roaring.New()
+	for end = start; end < plan.End && selected.GetCardinality() < uint64(maxCount); end = end.segmentEnd() {
+		e.mutex.Lock()
+		for p, change := range e.log.segments.listChanges(end, end.segmentEnd()) {
+			if !change.isSwept && !e.log.segments.canSkipSweep(p, plan.Horizon) {
 				selected.Add(uint32(change.block().region()))
 			}
 		}
-	})
-	return selected
+		e.mutex.Unlock()
+		runtime.Gosched() // A writer that Unlock has woken would otherwise find the mutex taken again, for 1 ms.
+	}
+	return selected, end
 }
 
 // takeChanges makes keys of the changes of the selected regions, or of all if that is nil. It follows the head, and sets
@@ -110,7 +139,7 @@ func (s *sweeper) takeMatches(segments segmentList, matches []position) {
 
 // wasSwept reports at Open whether the table reflects the change at p. A record with a later position than its root is from an interrupted sweep.
 func (e *engine) wasSwept(p position, change *entry) bool {
-	if p < e.log.swept && !e.log.canSkipSweep(p, change) {
+	if p < e.log.swept && !e.log.segments.canSkipSweep(p, e.log.durable) {
 		return true
 	}
 	region := change.block().region()
