@@ -156,6 +156,44 @@ func TestFirstWriteAfterTheSweptCursorLeavesTheReserveOnce(t *testing.T) {
 	}
 }
 
+func TestSweepReplacesTheVersionOfADiscardedFrameAfterASecondOpen(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveChange(ChangeWrite, 0, 1)
+	s.saveNextSegment()
+	s.saveNextSegment()
+	lastFrame := s.log.head
+	s.saveChange(ChangeDeallocate, 0, 1)
+	s.sweepPartially()
+	require.NoError(t, s.writeCheckpoint(nil))
+	s.disk.damageBlock(logFileName, s.log.segments.getOffset(lastFrame)/blockSize, zeroBytes)
+	disk := s.disk.KillProcess()
+	discarded, err := openEngine(s.options, disk, recoverIntactFrames)
+	require.NoError(t, err)
+	require.NoError(t, discarded.closeFiles())
+	s.history[len(s.history)-1] = Change{}
+	s = s.reopen(disk)
+	s.sweepPartially()
+	s.destageSwept()
+	s.verifyPrefix(1)
+}
+
+func TestSweepOfAFullLogWritesFewPages(t *testing.T) {
+	t.Parallel()
+	const regionCount = 4 * slotsPerSegment
+	s := newSimulatedStore(t)
+	s.capacity = regionCount * regionSize
+	s = s.reopen(s.disk.KillProcess())
+	_, err := s.growLog(3 * minSegmentCount)
+	require.NoError(t, err)
+	for region := range regionNumber(regionCount) {
+		s.appendChange(ChangeWrite, region.firstBlock(), 1)
+	}
+	s.fillLog()
+	s.sweepPartially()
+	require.Equal(t, s.log.swept, slotsPerSegment) // Otherwise it would advance by four segments.
+}
+
 // applySparseSteps changes few blocks of the first two regions, so that partial sweeps often skip those. It returns how many changes they have skipped.
 func (s *simulatedStore) applySparseSteps(random *rand.Rand, count int) (skippedCount int) {
 	for range count {
@@ -193,7 +231,15 @@ func TestCrashBesidePartialSweepsLosesNothingEvenWithBothCopiesOfAPageDestroyed(
 			recorder := crashRecorder{random: rand.New(rand.NewPCG(seed, 6))}
 			s.mayHaveRebuiltEntries = true
 			for range 3 {
-				s.disk.callBeforeSync(func(fileName string) { recorder.recordCrash(s, 12, 60, fileName) })
+				s.disk.SetAccessHook(func(access SimulatedAccess) error {
+					if access.Kind == AccessWriteBack && access.FileName == tableFileNames[0] { // An overwrite of what the sweep has taken.
+						return s.tryAppend(ChangeWrite, BlockNumber(len(s.history)%2*BlocksPerRegion), 2)
+					}
+					if access.Kind == AccessSync {
+						recorder.recordCrash(s, 12, 60, access.FileName)
+					}
+					return nil
+				})
 				skippedCount += s.applySparseSteps(random, 120)
 				s.disk.SetAccessHook(nil)
 				recorder.crashes = append(recorder.crashes, crash{s.disk.KillProcess(), s.savedCount.Load()})
