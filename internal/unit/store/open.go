@@ -60,7 +60,9 @@ type Options struct {
 	// Logger receives background errors. Nil discards them.
 	Logger *slog.Logger
 
-	hasher *ring.Hasher // Open sets it.
+	// Open sets these.
+	hasher     *ring.Hasher
+	spaceShare uint64
 }
 
 const (
@@ -118,6 +120,7 @@ func openDirectory(options Options) (Store, error) {
 
 // addExtraSize returns the options of an engine, whose Size is the whole capacity.
 func (o Options) addExtraSize() Options {
+	o.spaceShare = o.Size + o.Size/4 // docs/deployment.md asks for that much for each slot of a file system.
 	o.Size, o.ExtraSize = o.Size+o.ExtraSize, 0
 	return o
 }

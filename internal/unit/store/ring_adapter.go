@@ -25,7 +25,7 @@ type ringState struct {
 // openRingStore creates the store if isNew is set.
 func openRingStore(options Options, isNew bool) (Store, error) {
 	s := &ringStore{options: ring.Options{
-		Directory: options.Directory, Size: options.Size, LogRatio: options.SpareRatio,
+		Directory: options.Directory, Size: options.Size, LogRatio: options.SpareRatio, SpaceShare: options.spaceShare,
 		SpaceLimit: options.SpaceLimit, SimulatedDisk: options.SimulatedDisk, Logger: options.Logger, Hasher: options.hasher,
 	}}
 	if options.Watchdog != nil {

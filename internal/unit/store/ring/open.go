@@ -42,6 +42,8 @@ type Options struct {
 	BeginAccess func() (endAccess func()) `json:"-"`
 	// SpaceLimit, unless it is 0, makes the file system appear to have at most this many bytes for the store. No write fails at it.
 	SpaceLimit uint64
+	// SpaceShare, unless it is 0, is a SpaceLimit that applies only to the size of the log. A store that stops gives no space back to its neighbors.
+	SpaceShare uint64
 	// SimulatedDisk, unless it is nil, replaces Directory.
 	SimulatedDisk *SimulatedDisk `json:"-"`
 	// Hasher has the key of the blocks' checksums. The caller stores it. Nil selects testKey.

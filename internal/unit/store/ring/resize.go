@@ -13,7 +13,8 @@ type sizeRefusal struct {
 
 // measureSizeRange also updates e.goal.
 func (e *engine) measureSizeRange() sizeRange {
-	_, availableBytes := e.measureSpace()
+	usedBytes, availableBytes := e.measureSpace()
+	availableBytes = LimitAvailableBytes(availableBytes, usedBytes, e.options.SpaceShare)
 	dataBytes := e.home.measureDataBytes()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

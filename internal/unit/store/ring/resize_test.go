@@ -95,6 +95,16 @@ func TestFullLogShrinksWhileWritesTakeEveryFreedSlot(t *testing.T) {
 	s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(s.savedCount.Load())
 }
 
+func TestLogStaysWithinTheShareOfItsStoreOnAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	s := newGrowableStore(t)
+	s.options.SpaceShare = (minSegmentCount + 4) * segmentStride
+	s.saveSegments(growableSegmentCount)
+	if usedBytes := s.Statistics().UsedBytes; usedBytes > s.options.SpaceShare {
+		t.Errorf("the store takes %d bytes, expected at most %d", usedBytes, s.options.SpaceShare)
+	}
+}
+
 func TestLogDoesNotTakeTheRestOfAQuota(t *testing.T) {
 	t.Parallel()
 	s, refusalCount := newGrowableStore(t), 0
