@@ -72,6 +72,7 @@
 | [ring-engine](decisions/ring-engine.md) | The ring engine returns, with a table that can be verified |
 | [saved-memory](decisions/saved-memory.md) | Admitting saved memory on exact evidence |
 | [ring-speed](decisions/ring-speed.md) | The size of the ring, and the pace of its background work |
+| [ring-sweep](decisions/ring-sweep.md) | The ring's sweep skips what is overwritten |
 | [separate-machines](decisions/separate-machines.md) | 4, 16 and 64 units on separate machines |
 | [server-recovery](decisions/server-recovery.md) | Recovering a server whose disk may be old |
 | [simulation](decisions/simulation.md) | Deterministic simulation |

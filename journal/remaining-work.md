@@ -14,7 +14,6 @@ None of these is built.
 
 | Bug | Proposal |
 |---|---|
-| `stopped_slot_log_gives_neighbor_enospc` | Bound a store's log and data by 1.25 times its unit's size |
 
 The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.
 
@@ -52,7 +51,7 @@ It is on ([decision](decisions/metadata-archive.md)).
 [ring-speed](decisions/ring-speed.md) has its gate on disks, the missed targets and the designs that would meet them.
 
 1. On tmpfs it takes more CPU for each write than 0.3.0 ([pair-cpu](decisions/pair-cpu.md)), so `in-place` is the default there. A log of 256 MiB would save 0.5 µs, and a shorter sweep window 0.25.
-2. A wide working set is bound by the sweep's writes of single pages. An import is written twice. Random first writes are slow, and fragment the home files.
+2. A survivor of a wide working set costs [four single pages](decisions/ring-sweep.md), even if it is then appended again. An import is written twice. Random first writes are slow, and fragment the home files.
 3. Restart time, extent counts and sequential reads were [measured](../docs/performance.md#sizing-the-ring) only on a busy machine, where the idle read rate varies from 33% to 410% of the fresh one.
 4. In CI only the tests of package `ring` reach relocation, which needs a full log of 256 MiB.
 

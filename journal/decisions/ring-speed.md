@@ -342,7 +342,7 @@ Writers that outrun a sweep at the limit of the space still wait for all of it; 
 
 - **125,000/s** on an unlimited disk is now held, with a p50 of 4.8 ms and a p99 of 18 (one run, without relocation). The disk then takes 1.15 GB/s of writes, 0.18 of reads and 41,000 requests, which is 90% of its time by the model.
   The earlier p99 of 1.8 s did not return, so its cause is still not traced.
-- **The wide case** is bound by its sweeps: the disk gets 45,000-58,000 write requests a second, nearly all for single pages of the table. A page is written twice in each half pass of the log.
+- **The wide case** ([since changed](ring-sweep.md)) is bound by its sweeps: the disk gets 45,000-58,000 write requests a second, nearly all for single pages of the table. A page is written twice in each half pass of the log.
   A rolling sweep, which writes a page only when the tail nears its oldest change, would halve that. With 12 slots for each region there were 30,000 requests, but the logs of 7 GB ran into the slow state.
 - **An import is written twice.** The commit could send a run of first writes from the staging buffer straight home, and only its headers to the log. Recovery would then verify such a frame at home.
   It is safe only in a region without a deallocation since the checkpoint's tail, because rule 5c or a punch could otherwise overwrite the run. Not built.

@@ -1,0 +1,83 @@
+# The ring's sweep skips what is overwritten
+
+## Problem
+
+`curlew-unit-wide` writes one block in each of 64,000 regions. At 55,000 writes/s its sync p99 was 1-6 s, and the disk got 45,000-58,000 write requests a second ([ring-speed](ring-speed.md)).
+
+All runs are on VMs of 32 AMD EPYC cores that ran nothing else, with both replicas on one ext4 virtual disk. No run had a violation.
+
+```sh
+perf record -a -e block:block_rq_issue -- fencefs bench --workload WORKLOAD --interface vhost-user --unit-replicas 2 --set warmup_s=10 --set duration_s=20
+```
+
+Each request was attributed to a file by its sector and the files' extent maps. The table has one run of each build, and counts for each saved write and replica.
+
+| Requests; bytes | Before | Now | The least of any design |
+|---|---|---|---|
+| Log, writes | 0.014; 4,793 | 0.062; 4,510 | One request for each commit; 4,096 |
+| Flushes | 0.009 | 0.048 | One for each commit |
+| Log, reads | 0.018; 177 | 0.016; 149 | 4,096 bytes for each survivor, about 80 |
+| Home | 0.005; 21 | 0.0004; 7 | None while survivors are appended again |
+| Both tables | **0.434; 1,869** | 0.057; 232 | The same |
+| Both directories | 0.001; 672 | 0.041; 209 | The same |
+| Checkpoints | 0.001; 87 | 0.001; 105 | About none |
+| The file system's metadata. It has no journal | 0.007; 29 | 0.009; 38 | None |
+| Background requests in all | 0.47 | 0.12 | About 0.02 |
+
+Commits are more frequent now because the disk keeps up. Before, nine in ten requests wrote a page of the table for a block that was overwritten before it reached the tail.
+The sweep took every change of half a pass of the log, so it wrote nearly every region twice in each pass. Writers then waited up to 2 s for the end of a sweep.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pacing | The requests alone take a third of this disk's time. It had been tuned twice |
+| A longer log | Tried before: with 12 slots for each region, the logs of 7 GB ran into the disk's slow state |
+| Append the pages of the table to a log | It saves requests but no bytes, and each record would need the page's location. Not built |
+| A table that describes only the home blocks | It needs no old checksum in the log, but a dense region is written by every sweep. Not built |
+| **Write a page when the tail nears a live change of its region, with all changes up to the head** | Chosen. A dense region is written about once in a pass, and a hot sparse one never |
+
+Skipping a change breaks four assumptions. Each now has a rule, or a condition, with a test that fails without it.
+
+- **A rebuild needs the checksum that the table has.** An entry carried that of its predecessor, which may now never enter the table. So it carries that of the last swept version (rule 5g).
+  The sweep marks what it takes and fixes its end at the head under one lock, and therefore flushes the log. A change is skipped only if its successor has the same old checksum.
+  That is a stored fact, so it also holds for a log of release 0.4.0, and for the marks that a crash has lost.
+- **A sweep after a crash wrote every page of the interrupted one.** A region whose block has been overwritten since would be left with a page ahead of its record, and a lost directory could not be rebuilt.
+  The checkpoint now has the sweep's range (rule 5h). We first made each first sweep complete, which would have stalled a restarted replica for all of its regions.
+- **Two sweeps had different positions.** Two partial ones can follow each other without a write, and a lost write of the directory would then turn saved blocks into holes. Each appends an empty frame (rule 5i).
+- **A gap in a sequential run could go home.** A skipped block would replace the only source of the table's checksum.
+
+## When a sweep starts, and how long it is
+
+The later it starts, the more it skips, and the less time it has. Its window is 6 slots for each expected page, between a sixteenth and half of the log. It expects the pages of the largest recent sweep, and one for each block of the reserve,
+because first writes are never skipped. With a fixed window of a quarter, a small run on a busy machine had 0.16 requests for the table and the directory; the larger runs with this window have 0.085-0.097.
+
+A sweep also takes only as many pages as it can write before the log is full, and at least 512. So writers that outrun it wait for 512 pages at a time. Before that limit, a run on a VM with 8.5 stolen cores
+wrote nothing for 3 s behind a sweep of the prefill's 40,000 first writes. A relocated block needs no sweep, because the table has its version. Neither change was timed by itself.
+
+## Results
+
+| Sync p50; p99; longest, in ms | Before | Now |
+|---|---|---|
+| `curlew-unit-wide` at 55,000/s | 11.7; 3,456; 3,899 | 2.3; 50; 397. With 0.9 stolen cores: 15.5; 3,255; 4,268 |
+| `curlew-unit` at 94,000/s, 10 s after 8 s, alternating | 2.7; 7.4; 30, and 2.7; 6.3; 19 | 2.5; 6.6; 27. With 1.2 stolen cores: 6.4; 763; 1,031 |
+
+The wide case still misses its target of 10 ms, with no sync over 100 ms.
+
+## An import need not be written twice, but that is not why it is slow
+
+`curlew-unit-full` right after its import of 10 GB saved 85,000 of 94,000 writes/s, with a p99 of 14 s. The disk took 1.5 GB/s for the first 11 s of the import, and then 0.3-0.7 GB/s for 13 s, of which 7 were under the load. The load alone needs 1.1 GB/s.
+
+A probe wrote the least that any design can: 10,000 MiB once, and then a circular log of 1,800 MiB, all sequentially in requests of 1 MiB with O_DIRECT and O_DSYNC.
+
+| Seconds | 0-6 | 6-11, until the import ends | 11-16 | 16-26 |
+|---|---|---|---|---|
+| MiB/s | 1,153-1,497 | 347-413 | 335-426 | 1,560-2,108 |
+
+So after an import that is written once, this disk still has under half of the 0.82 GB/s that the two logs need, for 5 s. No engine holds 94,000/s there. Writing an import once would shorten its first 8 GB, and was not built.
+
+## Costs
+
+- A sweep flushes the log and writes a checkpoint, and there are about eight in a pass instead of two. Each scans the log's entries, for 0.2 µs of CPU for each write.
+- Pages of the directory are written singly, and are now a third of the background requests.
+- The reserve holds the space of a first write for longer. A start looks up the directory for each entry of the log, which was not timed.
