@@ -62,6 +62,29 @@ func TestLostTableIsRebuiltWithEitherFunction(t *testing.T) {
 	}
 }
 
+// The upgrade finds the CRCs only in the log. Every second block is then overwritten, and another one damaged.
+func TestUpgradedStoreRebuildsAPageWithBothFunctions(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	writeBlocks := func(key datahash.Key, stride int) {
+		var record Record
+		for index := 0; index < BlocksPerRegion; index += stride {
+			data := newTrailedBlock(byte(index + stride))
+			record.Changes = append(record.Changes, Change{Kind: ChangeWrite, Block: BlockNumber(index), BlockCount: 1, Data: data, Checksum: ComputeBlockChecksum(key, data)})
+		}
+		require.NoError(t, s.Append(record))
+		syncStore(t, s)
+	}
+	writeBlocks(datahash.NoKey, 1)
+	s.options.Directory = t.TempDir()
+	s.createKeyedFile()
+	writeBlocks(testKey, 2)
+	s.destageAll()
+	s.damagePages(tableFileNames[:], zeroBytes)
+	s.disk.damageBlock(homeFileName, 3, zeroBytes)
+	require.Equal(t, slices.Equal(s.listCorruptBlocks(), []BlockNumber{3}), true)
+}
+
 func TestMirrorTellsWhichLostEntriesAreCRCs(t *testing.T) {
 	t.Parallel()
 	s, keys := newSimulatedStore(t), slices.Repeat([]datahash.Key{datahash.NoKey, testKey}, BlocksPerRegion/2)

@@ -85,6 +85,7 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 	if err != nil {
 		return nil, errors.Join(err, e.closeFiles())
 	}
+	e.createKeyedFile()
 	return e, nil
 }
 

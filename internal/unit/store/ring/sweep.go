@@ -148,6 +148,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		rooted = page.getRootedPosition()
 	}
 	page.setRootedPosition(rooted)
+	e.recordKeyedBlocks(page, keys, segments)
 	page.restoreHoles(0, BlocksPerRegion, owner.getRecord(region))
 	var firstWrites blockSet
 	for _, key := range keys {

@@ -88,8 +88,11 @@ func (e *engine) rebuildSectors(region regionNumber, record *regionRecord, page 
 		}
 	}
 	candidates, readError := e.computeHomeChecksums(region, &unknown, checksums)
-	if mirror != nil && len(candidates) == 2 {
-		candidates = append(candidates, mixLikeMirror(*candidates[0], candidates[1], mirror))
+	if len(candidates) == 2 {
+		candidates = append(candidates, e.mixLikeKeyedFile(region, candidates[0], *candidates[1]))
+		if mirror != nil {
+			candidates = append(candidates, mixLikeMirror(*candidates[0], candidates[1], mirror))
+		}
 	}
 	selectCandidate := func(isProven func(*candidateChecksums) bool) bool {
 		index := slices.IndexFunc(candidates, isProven)
