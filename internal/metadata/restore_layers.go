@@ -108,6 +108,7 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 	}
 	var isStale map[base.FileID]bool
 	if unit.IsOld {
+		l.detachReturnedClones(newLayerTable(id, rows))
 		isStale = l.findStaleFiles(newLayerTable(id, rows))
 	}
 	l.staleRows[id] = slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return !isStale[row.File] })

@@ -180,6 +180,28 @@ func TestOldTableSaysNothingAboutAnImageThatHasLeft(t *testing.T) {
 	}
 }
 
+// The clone has left the unit when it was flattened. The extents with which it has returned are newer than the disk.
+func TestOldTableSaysNothingAboutAFlattenedCloneThatHasReturned(t *testing.T) {
+	f := newFixture(t, 2)
+	image := f.createImageOn("image", 1)
+	clone := f.createClone(f.createSnapshot(image, "base"), "clone")
+	f.writeExtent(clone, 1)
+	own := f.createSnapshot(clone, "own")
+	rows := f.listExpectedRows(1)
+	f.moveImage(BeginRelocation{File: clone, Flattens: true})
+	f.runCleanups()
+	f.moveImage(BeginRelocation{File: image, Destination: 2})
+	f.moveImage(BeginRelocation{File: clone, Destination: 1})
+	f.createClone(own, "later")
+	expected := f.mapExtent(image, 0)
+
+	input := newCurrentInput(f.State)
+	input.Units[1] = ArchivedUnit{Replicas: input.Units[1].Replicas, IsOld: true, LayerRows: rows, ForeignRanges: []base.DeviceRange{{End: testUnitSize}}}
+	requireEqual(f, "report", f.restoreTables(input), LayerReport{})
+	requireEqual(f, "extent", f.mapExtent(image, 0), expected)
+	f.requireLayersRemovable()
+}
+
 func TestMergedLayerOfAnOldTableKeepsTheAncestorsOnOtherUnits(t *testing.T) {
 	f := newFixture(t, 2)
 	template := f.createClone(f.createSnapshot(f.createImageOn("base", 2), "first"), "template")

@@ -28,6 +28,32 @@ func (l *layerRestore) findStaleFiles(t layerTable) map[base.FileID]bool {
 	return isStale
 }
 
+// detachReturnedClones takes the handles on the unit of the old table t from each clone that has rows there, has been flattened since, and
+// has no storage there that the disk has. Its rows are then stale. They would otherwise put its layers under those of its former template again.
+func (l *layerRestore) detachReturnedClones(t layerTable) {
+	for _, id := range slices.Sorted(maps.Keys(t.byLayer)) {
+		row := t.byLayer[id]
+		file, isFound := l.files.Get(row.File)
+		if parentFile := t.byHandle[row.Parent].File; !isFound || file.IsClone() || parentFile == 0 || parentFile == row.File || id > l.lastKnownLayer {
+			continue
+		}
+		family := []base.FileID{row.File}
+		for index := 0; index < len(family); index++ {
+			family = append(family, l.listCloneOwners(family[index])...)
+		}
+		if slices.ContainsFunc(family, func(member base.FileID) bool {
+			_, hasStorage := l.usage.Get(member, t.unit)
+			_, hasTransfer := l.layerTransfers.Get(member)
+			return hasStorage || hasTransfer
+		}) {
+			continue
+		}
+		for _, member := range family {
+			l.dropFileHandles(member, t.unit)
+		}
+	}
+}
+
 // hasLeftUnit reports whether a file has neither storage nor a handle on unit. A clone has the handles of its template.
 func (s *State) hasLeftUnit(id base.FileID, unit base.UnitID) bool {
 	_, hasStorage := s.usage.Get(id, unit)
