@@ -84,6 +84,8 @@ func TestOldClusterLeavesAReassignedThirdPartyUnit(t *testing.T) {
 	requireImageContents(t, second.CLI, "vm1", data)
 }
 
+const stampMagic, recordMagic = "fencefs-stamp-", "fencefs-reuse-"
+
 // corruptBlocks makes blocks that start with magic unreadable: the last maxCount that target has written.
 func corruptBlocks(t *testing.T, target *unittest.Process, magic string, maxCount int) {
 	target.Stop()
@@ -98,12 +100,16 @@ func corruptBlocks(t *testing.T, target *unittest.Process, magic string, maxCoun
 	if !bytes.Contains(content, []byte(magic)) {
 		t.Fatalf("no block starts with %q", magic)
 	}
-	for ; maxCount > 0 && bytes.Contains(content, []byte(magic)); maxCount-- {
-		offset := bytes.LastIndex(content, []byte(magic))
-		for _, path := range append(listFiles("home-*"), logPath) {
-			damageLastCopy(t, path, content[offset:][:base.BlockSize])
+	for maxCount > 0 && bytes.Contains(content, []byte(magic)) {
+		offset := bytes.LastIndex(content, []byte(magic)) / base.BlockSize * base.BlockSize
+		block := content[offset:][:base.BlockSize]
+		if content = content[:offset]; magic != stampMagic && bytes.Contains(block, []byte(stampMagic)) { // The record that closes the log is a stamp's copy.
+			continue
 		}
-		content = content[:offset]
+		for _, path := range append(listFiles("home-*"), logPath) {
+			damageLastCopy(t, path, block)
+		}
+		maxCount--
 	}
 	target.Start()
 }
@@ -147,7 +153,6 @@ func (o operator) readState() *metadata.State {
 }
 
 func TestThirdPartyUnitSurvivesUnreadableBlocksInItsReuseLog(t *testing.T) {
-	const stampMagic, recordMagic = "fencefs-stamp-", "fencefs-reuse-"
 	o, data := newOperator(t, testcluster.Options{ServerCount: 1, UnitCount: 1}), generateData(1, mebibyte)
 	target := unittest.StartStandalone(t)
 	o.RunCLI("unit", "add", "san0", "--url", getTargetURL(target))

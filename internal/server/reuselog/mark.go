@@ -42,7 +42,7 @@ func ReadStoredMark(unit metadata.Unit, history base.HistoryID, readBlocks Block
 		}
 		var stored storedMark
 		_, _ = binary.Decode(block[base.SectorSize:], binary.BigEndian, &stored)
-		if record, isValid := DecodeUnitRecord(unit, block); isValid && record.Sequence >= sequence {
+		if record, isValid := DecodeUnitRecord(unit, block); isValid && startsRecordFrom(block, sequence) {
 			sequence, end = record.Sequence, record.Sequence+1
 		} else if stored == newStoredMark(unit, history, stored.Mark) {
 			return stored.Mark, nil

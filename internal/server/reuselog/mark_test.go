@@ -24,6 +24,7 @@ func TestStoredMarkIsFoundBeyondUncountedRecords(t *testing.T) {
 		"uncounted records": {[][]byte{encodeRecord(1), encodeRecord(2), encodeMark(history)}, mark},
 		"wrapped log":       {[][]byte{encodeRecord(1 + GetRecordCapacity(unit.Size)), encodeMark(history)}, mark},
 		"copy":              {[][]byte{encodeRecord(1), corrupt, encodeMark(history)}, mark},
+		"closed log":        {[][]byte{corrupt, EncodeClosingRecord(unit, history, encodeMark(history))}, mark},
 		"corrupt":           {[][]byte{corrupt, corrupt}, base.Mark{}},
 		"before a restore":  {[][]byte{encodeMark(history + 1), encodeMark(history + 1)}, base.Mark{}},
 	} {

@@ -147,6 +147,11 @@ func (r Record) Encode() []byte {
 	for _, field := range fields {
 		block, _ = binary.Append(block, binary.BigEndian, field) // Each has a fixed size.
 	}
+	return appendChecksum(block)
+}
+
+// appendChecksum completes a record in place. block has the capacity RecordSize.
+func appendChecksum(block []byte) []byte {
 	block = block[:RecordSize-recordChecksumSize]
 	return binary.BigEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
 }

@@ -2,7 +2,9 @@ package reuselog
 
 import (
 	"encoding/binary"
+	"math"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
 )
 
@@ -10,8 +12,16 @@ import (
 // sector, which a power loss does not tear, at the start of the reuse log's next slot: stampMagic,
 // the unit's Incarnation, and a metadata.UnitStamp. Readers of the log take it for an interrupted record.
 // From cluster version 4 on, the following slot holds a copy, in case the target cannot read the first.
+//
+// From version 8, that copy of a log that the archive has closed is inside a record with closingSequence. Release 0.3.0 would take
+// a closed log for one without later zeroings. With that record it takes it for one that has wrapped, and refuses the restore.
 
-const stampMagic = "fencefs-stamp-1\n"
+const (
+	stampMagic      = "fencefs-stamp-1\n"
+	closingSequence = math.MaxUint64
+	// closingStampOffset follows the sectors of the record's fields and of the mark.
+	closingStampOffset = 2 * base.SectorSize
+)
 
 type storedStamp struct {
 	Magic       [len(stampMagic)]byte
@@ -26,7 +36,23 @@ func EncodeStamp(unit metadata.Unit, stamp metadata.UnitStamp) []byte {
 	return block
 }
 
+// EncodeClosingRecord returns the copy of stampBlock, a result of EncodeStamp and AddMark, for a closed log.
+func EncodeClosingRecord(unit metadata.Unit, history base.HistoryID, stampBlock []byte) []byte {
+	block := Record{Sequence: closingSequence, Extension: Extension{Incarnation: unit.Incarnation, History: history}}.Encode()
+	copy(block[base.SectorSize:closingStampOffset], stampBlock[base.SectorSize:])
+	copy(block[closingStampOffset:], stampBlock[:base.SectorSize])
+	return appendChecksum(block)
+}
+
+func isClosingRecord(block []byte) bool {
+	sequence, isRecord := decodeSequence(block)
+	return isRecord && sequence == closingSequence
+}
+
 func decodeStamp(unit metadata.Unit, block []byte) (stamp metadata.UnitStamp, isValid bool) {
+	if isClosingRecord(block) {
+		block = block[closingStampOffset:]
+	}
 	var stored storedStamp
 	_, err := binary.Decode(block, binary.BigEndian, &stored)
 	return stored.UnitStamp, err == nil && string(stored.Magic[:]) == stampMagic && stored.Incarnation == unit.Incarnation

@@ -1,6 +1,7 @@
 package reuselog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -120,8 +121,16 @@ func CheckLogIsCurrent(unit metadata.Unit, readBlocks BlockReader) error {
 
 // startsRecordFrom reports whether the first sector of block is that of a record, whole or torn, of at least minSequence.
 func startsRecordFrom(block []byte, minSequence uint64) bool {
-	magic := string(block[:len(recordMagic)])
-	return (magic == recordMagic || magic == extendedRecordMagic) && binary.BigEndian.Uint64(block[len(magic):]) >= minSequence
+	sequence, isRecord := decodeSequence(block)
+	return isRecord && sequence >= minSequence && sequence != closingSequence
+}
+
+// decodeSequence needs only the first sector of block.
+func decodeSequence(block []byte) (sequence uint64, isRecord bool) {
+	if !bytes.HasPrefix(block, []byte(recordMagic)) && !bytes.HasPrefix(block, []byte(extendedRecordMagic)) {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(block[len(recordMagic):]), true
 }
 
 // DecodeIncarnation returns the incarnation of the record or stamp in block.

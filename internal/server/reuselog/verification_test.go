@@ -50,18 +50,22 @@ func TestUnreadableSlotsProveNothing(t *testing.T) {
 	unit := metadata.Unit{UnitSpec: metadata.UnitSpec{Size: 1 << 30}, ZeroingCount: 1, Stamp: metadata.UnitStamp{Sequence: 1, Counter: 9}}
 	record, zeros := Record{}.Encode(), make([]byte, RecordSize)
 	stamp, oldStamp := EncodeStamp(unit, unit.Stamp), EncodeStamp(unit, metadata.UnitStamp{Sequence: 1, Counter: 8})
+	closing, oldClosing := EncodeClosingRecord(unit, 1, stamp), EncodeClosingRecord(unit, 1, oldStamp)
 	for name, test := range map[string]struct {
 		slots        [3][]byte // nil is unreadable.
 		expected     error
 		isRestorable bool
 	}{
-		"record":              {[3][]byte{nil, stamp, stamp}, nil, false},
-		"stamp":               {[3][]byte{record, nil, stamp}, nil, true},
-		"copy":                {[3][]byte{record, stamp, nil}, nil, true},
-		"stamp and copy":      {[3][]byte{record, nil, nil}, ErrUnprovenDisk, false},
-		"stamp without copy":  {[3][]byte{record, nil, zeros}, ErrUnprovenDisk, false},
-		"stamp with old copy": {[3][]byte{record, nil, oldStamp}, ErrWrongDisk, true},
-		"record of old disk":  {[3][]byte{nil, oldStamp, oldStamp}, ErrWrongDisk, false},
+		"record":                  {[3][]byte{nil, stamp, stamp}, nil, false},
+		"stamp":                   {[3][]byte{record, nil, stamp}, nil, true},
+		"copy":                    {[3][]byte{record, stamp, nil}, nil, true},
+		"stamp and copy":          {[3][]byte{record, nil, nil}, ErrUnprovenDisk, false},
+		"stamp without copy":      {[3][]byte{record, nil, zeros}, ErrUnprovenDisk, false},
+		"stamp with old copy":     {[3][]byte{record, nil, oldStamp}, ErrWrongDisk, true},
+		"closed":                  {[3][]byte{record, stamp, closing}, nil, false},
+		"stamp of closed log":     {[3][]byte{record, nil, closing}, nil, false},
+		"stamp of old closed log": {[3][]byte{record, nil, oldClosing}, ErrWrongDisk, false},
+		"record of old disk":      {[3][]byte{nil, oldStamp, oldStamp}, ErrWrongDisk, false},
 	} {
 		readBlocks := func(blocks base.DeviceRange) ([]byte, error) {
 			if block := test.slots[(uint64(blocks.Start)-unit.Size)/RecordSize]; uint64(len(block)) == blocks.Length() {

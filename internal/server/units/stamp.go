@@ -3,6 +3,7 @@ package units
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
@@ -62,6 +63,10 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 	command := metadata.RecordUnitStamp{Unit: unit.ID, Stamp: stamp, EndedLayoutCount: unit.Target.EndedLayoutCount}
 	block := reuselog.EncodeStamp(unit, stamp)
 	reuselog.AddMark(block, unit, l.leader.GetHistory().ID, mark)
+	copyBlock := block
+	if l.hasArchiveLabel() {
+		copyBlock = reuselog.EncodeClosingRecord(unit, l.leader.GetHistory().ID, block)
+	}
 	err = run(func(ctx context.Context, sessions extentio.Sessions) error {
 		session, err := sessions(ctx, unit.ID)
 		if err == nil {
@@ -75,7 +80,7 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 		}
 		var list extentio.CommandList
 		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, stamp.Sequence), block)
-		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, stamp.Sequence+1), block)
+		list.AddWrite(mapDevice(unit.ID), reuselog.GetRecordOffset(unit, stamp.Sequence+1), copyBlock)
 		list.AddFlush(unit.ID)
 		return sessions.Execute(ctx, list.Commands())
 	})
@@ -90,4 +95,9 @@ func (l *link) advanceStampLocked(ctx context.Context, unit metadata.Unit) (err 
 		}
 	}
 	return err
+}
+
+// hasArchiveLabel reports whether every server can read a closing record, and a restore of this release refuses the reuse logs too.
+func (m *Manager) hasArchiveLabel() bool {
+	return m.leader.GetClusterVersion() >= base.ClusterVersion8 && slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool { return unit.Archive.IsMember })
 }

@@ -8,6 +8,6 @@ Found by a model tester.
 
 **Fix.** A unit that has served at cluster version 7 refuses a restore from the reuse logs, which is one with a `RestorePoint`, unless that says that it has checked the labels.
 
-**Cost.** A cluster that is lost between version 7 and its first archive needs the restore of 0.5.0. A third-party unit cannot refuse, so a cluster of only those stays exposed to the unsupported downgrade.
+**Cost.** A cluster that is lost between version 7 and its first archive needs the restore of 0.5.0. Third-party units have [their own fix](third-party-unit-accepts-restore-of-earlier-release.md).
 
 **Test.** `TestUpgradedUnitRefusesTheReuseLogRestoreOfAnEarlierRelease`, and the script `earlier_release_restores_other_images_data`.
