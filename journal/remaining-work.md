@@ -35,7 +35,7 @@ It is on ([decision](decisions/wait-for-writers.md)).
 
 1. The hosts' stamps on a third-party unit are not timed, nor is the leader's after each write through the server, which verifies the whole disk identity each time.
 2. `test/simulation` has its own unit manager, which does not wait.
-3. Each layout return takes one more Raft commit, for its receipts. It could share the commit of the return. So does each write through the server to a unit without a mirror in sync, whose counter `FinishWrite` could carry. Neither is measured.
+3. Each write through the server to a unit without a mirror in sync takes one more Raft commit, whose counter `FinishWrite` could carry. That is not measured.
 4. `RunFileWrite` and `WithLoggedFlushes` overlap, and should be one function. The operator of `PromisesAcrossRestarts` trusts the disk for any host, so that test cannot see a wait that never ends.
 
 ## The archive
@@ -93,9 +93,9 @@ It is on wherever slots are declared ([decision](decisions/healing.md)).
 Logins and keys on demand are on ([decision](decisions/ten-times.md)).
 
 - A link's `leader` is scoped to its unit. A wait that depends on another unit needs `Manager.leader`, or it advances only every 200 ms.
-- **A failover at the full shape settles at 50,000 writes/s, but not at 200,000.** One run at 50,000 has [passed its checks](release-figures.md#ten-times-curlew-at-79eb2451). The journal has the next steps.
+- **A failover at the full shape and 200,000 writes/s takes about 4 s, and a takeover 5 s,** against 3 s each, on one machine. The [journal](decisions/ten-times.md#what-stands-in-the-way) has the next steps.
 - Heartbeats keep the receipt of every unit that a host has used since its boot. Their cost at 256 each is not measured.
-- Each layout return still takes a Raft commit of its own for its receipts; the journal describes a tested change of formats that removes it. A storm's handoffs miss their 100 ms.
+- A storm's handoffs miss their 100 ms. Each takes three Raft rounds, which one call for the start, the grant and the first extents would make one.
 - While a server is down, each round of replies rewrites the `state` of half of the units.
 
 ## Separate machines

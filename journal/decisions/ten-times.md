@@ -51,7 +51,7 @@ Temporary counters recorded, four times a second, the longest `Core.Advance`, th
 | Quiet; 200,000 writes/s, with all | Up to 11,700 runnable. The first new leader lasted 15 s, and **the elections still repeat** | |
 | Quiet; 50,000 writes/s, with all | **One election**, where there had been 8 or more. No unit was suspended, the longest gap was 100 ms, and the probe's first writes waited at most 4.7 s. The run had read its data back when our timeout of 195 s ended it, before the check of its history | |
 
-The four changes were not measured one by one, and the two runs with them also had the withheld change [below](#the-commits-of-a-handoff).
+The four changes were not measured one by one, and the two runs with them also had the change of the receipts [below](#the-commits-of-a-handoff).
 
 - Above 256 NFS requests in progress, 32 of them start or repeat for each pass of the scheduler (`yield.Pacer`). No test in CI is known to reach that threshold.
 - While a server is silent, the other follower's responses no longer wake every reply.
@@ -60,11 +60,56 @@ The four changes were not measured one by one, and the two runs with them also h
 
 We had blamed the scheduler alone, and missed the lock. We then expected the lock alone to end the elections, and were wrong too.
 
+## What ended the elections
+
+The length of the scheduler's queues was only half of the cause. A timer's goroutine goes to the front of a local queue, and the network's to the end of the global one, from which a busy processor takes one goroutine in 61.
+So ticks stayed punctual while messages waited ([bug](../bugs/replication/overloaded-leader-is-replaced.md)). We found that by reading, and `TestTickWaitsForRunnableGoroutines` shows it: 12 ticks passed in 1.4 passes over the queue, and now take 11.
+We did not record which timeout ended each term. With 400 hosts, 256 units and 3,000 writes/s on a machine with a load of 200, the earlier code had three elections in 20 s without any kill.
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts, or timeouts that grow after a needless election | They slow the failover after a real pause too. Not built |
+| Ticks pass through the global queue, and a timer repeats the last heartbeat | Chosen. Neither changes a message or a timeout of a server that is not overloaded |
+| Hosts keep a connection to each follower | It would save the 4,400 TLS handshakes of a failover, about 2 ms of a server's CPU time each on the shared machine. A stale one would delay the search for a leader. Not built |
+
+With those two changes a new leader was still slow. Even a heartbeat, which needs no Raft round, took 299 ms inside its handler, so it waited for locks. Three were found by reading, and were changed together with the polling:
+
+- The set of links took its write lock after every change, and the clock of the leases every 50 ms. Such a writer waits until each earlier reader has been scheduled, and blocks all later ones.
+- `Apply` published its copy of the state before it changed it, so queries still waited for it.
+- 7,000 waiting replies each polled five times a second, on timers. Their interval now grows with their number, and a follower's response no longer wakes those that wait only for units.
+
+Each column is one run of the full shape at 200,000 writes/s, with a trace of every call, on a VM of 32 cores that ran nothing else. The figures are from 5 to 8 or 9 s after the kill. The first lost 10% of its CPU time, and the second 4%.
+
+| | Ticks and heartbeats | And the locks and polling |
+|---|---|---|
+| Grants per second; the load is 1,667 | 1,667 | 2,650 |
+| A grant's commit, p50 | 1.3 s | 0.8 s |
+| The confirmation of a reply, p50 | 9.8 s | 3.4 s |
+| A host's heartbeat, p50 | 299 ms | Under 1 ms |
+| Hosts still connecting, per second | 310 | Too few to be listed |
+
+Two scans of all units are gone too: one at each step of the archive for each zeroing (14% of an earlier profile), and one for each unit in `status` and the metrics (6-19% of a leader that was scraped every second).
+
 ## What stands in the way
 
-At 200,000 writes/s the leader gets about 3 cores of the shared machine, and needs 3.6 at 50,000. It then falls behind without any failover, and a gap of 800 ms elects another.
-In that profile `waitForEveryMember` takes 14%, because the zeroing of each unit copies all unit records at every step of the archive. The hosts' TLS handshakes take 13%.
-A goroutine that only a timer wakes stayed nearly punctual beside 20,000 runnable ones, so one could repeat the last heartbeat for a late `Core`. That is not built, and would not remove the backlog.
+The unchanged preset then passed its checks with one election, at 201,157 writes/s and 97,740 allocations a minute. The target of 3 s is missed. The second column changes the benchmark: it has 10,000 images, hosts and units at a nice value of 19, no dying host, and no check of its data.
+
+| One run each; seconds after the kill | The preset | With cores to spare |
+|---|---|---|
+| The election | 0.3 | 0.3 |
+| The last unit has a fence session; a data session | 2.0; 3.0 | 1.4; 2.0 |
+| The first whole second with at least the usual number of replies | From 4 to 5 | From 2 to 3 |
+| Idle cores | 3-6 | 6-10 |
+| The leader's threads run; wait for a core, in cores | 2.5-3.4; 2.1-4.0 | 3.4-4.3; 2.2-3.2 |
+| While the server is down, a grant's commit at p50; a confirmation at p90 | 0.2-0.5 s; 1.8-2.8 s | From 5 s on, 30 ms; 0.2 s |
+
+The leader needs 2.75 cores for this load before any failure, and gets about 3. So the backlog of a failover does not drain: 3,000-5,000 goroutines were runnable 30 s later, and the takeover of 400 images took 5.0 s.
+Its profile is flat: socket writes 14%, layout grants 10%, socket reads 8%, Raft and the state machine 8%, status polls 5%. In a failover the hosts' handshakes take 13%, reconciliations 8% and the units' handshakes 7%.
+It has not been run with a machine for each server. Not built:
+
+1. While a server is down, a first write waits for about eight rounds of swaps with 129 units, by our reading: the archive's writer confirms its commands and then its session. A swap first waits for a commit whenever its unit's mark window ends, every 5 s at this rate.
+2. `Apply` still blocks queries when it changes the state in place. That is now the largest wait for a lock: 600 s in 5 s, summed over requests.
+3. The survey of marks makes a TLS connection to each unit, and the first status poll another.
 
 An idle leader used 0.94 cores on the shared machine with 4,400 images: about a third each for heartbeats, for status polls and loops, and for the scheduler and the rest. The loops of a unit now tick together, whose gain is not measured.
 
@@ -86,17 +131,32 @@ a return's receipts cannot be most of the 516 ms. It was left as it is.
 
 A trace of every call and proposal in `host-death-in-storm` (vhost-user, mirrors, 200,000 writes/s, quiet) showed five Raft rounds in series, of 70-110 ms each at the median: a `StartDestination` that fails only to find the source's layout,
 the receipts, the return, `StartDestination` again, and the grant. Each success also woke every waiting start, so 400 handoffs proposed 1,916 starts.
-The leader now finds the layout without a proposal, proposes the start behind the return, and wakes nobody. Three rounds remain.
+The leader now finds the layout without a proposal, proposes the start behind the return, and wakes nobody. Three commits remained.
 
-**Withheld, because it changes formats after their freeze:** `ReturnLayout` and `FinishWrite` carry the counters, and the client sends its receipts in a `LAYOUTSTATS` of the return's compound, which keeps `lrf_body` empty.
-A leader of 0.3.0 answers `NFS4ERR_NOTSUPP`, and the client then repeats the return alone. It passed `client`, `test/cluster` and `test/upgrade`. Its own gain, one round of a handoff, was not timed.
+From cluster version 8, `ReturnLayout` carries the counters, and the client sends its receipts in a `LAYOUTSTATS` of the return's compound, which keeps `lrf_body` empty.
+An earlier leader answers `NFS4ERR_NOTSUPP`, and the client then makes both calls as before. That change was first withheld, because it came after a freeze of the formats.
 
 | One run each | Handoff p50; p99, ms | Takeover p99, s |
 |---|---|---|
 | Five rounds, with the trace on | 679; 730 | 2.35 |
-| Two rounds, with the withheld change and the pacing | 440; 646 | 2.68 |
+| Two commits, with that change and the pacing | 440; 646 | 2.68 |
 
-So the target of 100 ms is still missed, and what is on main was not timed by itself. The remaining cause is the length of a round, during the simultaneous takeover of 400 images on a machine with busy cores.
+A later trace of 400 handoffs counted these steps in series. Neither the users of an image nor the witnesses of epochs add one, and no handoff waits for a write of the archive.
+
+| Step | Raft | c0c43413, p50 in ms | Now, two runs |
+|---|---|---|---|
+| The leader asks the source whether its guest runs | | 24 | 3; 2 |
+| It recalls the layout, and the source records its receipts | A commit | 78 | No round |
+| The return, and the destination's start | One round for both | 91 | 49; 61 |
+| The destination's take | A commit | 129 | 50; 51 |
+| Its first `LAYOUTGET` | A read | 64 | 31; 30 |
+| The handoff, p50; p99 | | 612; 721 | 224; 319 and 252; 373 |
+
+The first two runs lost a quarter of their CPU time to the hypervisor, and the third 2%. Only in the first did the 400 takeovers begin at the same time as the handoffs, so the change saves one round of four, and not half of the time.
+The takeovers' p99 was 2.4, 3.8 and 2.1 s. The second run had a CPU profile on.
+
+So the target of 100 ms is still missed. A round takes 50 ms although the log is on tmpfs and a batch is applied in 1 ms: each of the 400 handoffs exchanges nine calls with a leader that shares its cores, and a fifth of its profile is socket writes.
+One call for the start, the take and the first extents would leave one round. It would move the start into the client's steps, and is not built.
 
 The regression against 0.3.0 has other causes than we thought. First writes and discards return no layout, and the servers take under 1 µs of each. An image's overwrite through the server has no `FinishWrite`
 to share, so its commit is the price of [the wait for the writers](wait-for-writers.md). Dropping the Raft round before that write would pay for it, but a deposed leader could then write for a host whose revocation had been confirmed.

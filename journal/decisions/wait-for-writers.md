@@ -13,7 +13,7 @@ in 39 of 100 seeds with restores, and after every restart of an agent beside a r
 | Which disk is unproven | The leader has not reconciled the process; the runtime directory has no acknowledged flush | The second. A rebooted secondary was reconciled as such before its promotion, which skipped the wait whenever the status poll came first |
 | How a restarted agent reports | An identity of the receipts in the metadata, as for retained writes; the receipts name their key | The second: a mapped file holds the receipts and the last key. The next key is issued only after the report of the previous one, so one key suffices. A rejoin uses the same path |
 | Where that report goes | The leader's memory, repeated in each heartbeat; the log | The log, as a flag on the pending fence. The successor may die too |
-| How a return reaches the log | `lrf_body`; the leader asks the unit; a heartbeat before the return; a call of its own | A call of its own. RFC 8154 requires an empty body, the unit may be down, and a failover can separate a heartbeat from the return. It costs a Raft commit |
+| How a return reaches the log | `lrf_body`; the leader asks the unit; a heartbeat before the return; a call of its own | A call of its own. RFC 8154 requires an empty body, the unit may be down, and a failover can separate a heartbeat from the return. It cost a Raft commit, so from cluster version 8 the receipts are in the return's compound and entry ([ten-times](ten-times.md#the-commits-of-a-handoff)) |
 | How a fence reaches the log | A separate record; a field of the confirmation | The field, so a takeover takes no longer. The preempt's response has the counter |
 | Trust, by a peer or an operator | The leader's memory; a flag on the unit; the process id in the log | The process id. A flag would have to be cleared before the unit serves, or it would outlast the next reboot |
 | After a restore | Wait; end the wait | At first, end it, since receipts are signed per history. That lost writes: see [below](#after-a-restore) |

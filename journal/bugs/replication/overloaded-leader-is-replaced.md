@@ -8,6 +8,7 @@ Each election made every host and unit connect again, which kept the queue long.
 
 **Fix.** A tick passes through the global queue too, so a timeout needs 32 or 48 passes without a message. The clock of the leases does the same.
 A goroutine that only a timer wakes repeats the last heartbeat on each connection that has carried none for 200 ms.
+Three convoys on locks, and the polling of thousands of waiting replies, had lengthened the queue, and are gone too.
 
 **Tests.** `TestLeaderIsReplacedOnlyIfItsCoreStops` and `TestTickWaitsForRunnableGoroutines`. [ten-times](../../decisions/ten-times.md) has the runs at full size.
 
