@@ -94,3 +94,45 @@ A model tester who had not written them ran 12 requests of 16 KiB at a time thro
 | `usage` after SIGTERM to the agent under load | 6 and 12 requests too many: those that the guest sent again |
 
 By the code, a vhost-user disk takes no request from its rings while 64 MiB of reads, or of writes from huge pages, wait for their limit. That was not run.
+
+## A measured window
+
+**Problem.** One round of 128 KiB at a time gave a transfer 75-250 MiB/s, whatever the unit had left, and a busy unit always has a neighbor. A round is mostly waiting: for the network, wake-ups and the disk's flush.
+
+A temporary Go program drove one ring pair over NBD, on a VM of 32 AMD EPYC cores that ran nothing else, with both replicas on one ext4 virtual disk. The large transfers were 16 requests of 1 MiB in flight, for 0.7 s, and their data was not checked.
+*Closed* is one neighbor that syncs each write, *sparse* one with 250 syncs/s at random times, and *busy* 24 images on four hosts with 30,000 writes/s and a sync after 8. Alone, their p99 was 1.3, 1.5 and 2.9 ms.
+
+| Fixed rounds in flight. Medians of three: p99 in ms / MiB/s | Closed; writes, other host | Sparse; writes, same host | Busy; writes | Sparse; reads, same host | Busy; reads |
+|---|---|---|---|---|---|
+| 1 of 128 KiB | 2.0 / 94 | 2.3 / 105 | 3.0 / 70 | 1.8 / 197 | 2.6 / 150 |
+| 2 of 128 KiB | 2.2 / 163 | 2.9 / 178 | 3.1 / 131 | 1.9 / 356 | 2.7 / 279 |
+| 4 of 128 KiB | 3.6 / 290 | 2.9 / 313 | 3.1 / 275 | 2.1 / 543 | 3.0 / 432 |
+| 2 of 256 KiB | 2.5 / 286 | 3.2 / 302 | 2.9 / 268 | 2.0 / 529 | 2.5 / 429 |
+| 8 of 128 KiB | 3.2 / 488 | 4.1 / 497 | 3.8 / 434 | 2.4 / 842 | 3.0 / 709 |
+| No pacing | 5.8 / 799 | 6.3 / 835 | 7.5 / 770 | 12.7 / 1,361 | 6.9 / 1,312 |
+
+So overlapping rounds are free on a busy unit up to about 512 KiB, and never quite free on an idle one. The right size depends on the round trip and the load.
+
+| Option | Result |
+|---|---|
+| A larger fixed window | It is right for one machine, and too small for a network with a longer round trip |
+| Pace only for a short time after each sync | Not built. A sparse neighbor's every sync would meet an unpaced transfer, and a busy unit would gain nothing |
+| The unit signals congestion | Not built. It has a sample only when a neighbor syncs, and the host's own latencies show the same queues |
+| **Size the window so that 128 KiB are queued, by Little's law, as TCP Vegas does** | Chosen. The base is an average of single transfers, not the minimum, which a busy unit's noise would set |
+| The same with 192 KiB | 257-334 MiB/s of writes instead of 213-266, with no clear change of the p99. One of its three runs was disturbed, so the smaller one stayed |
+
+| Three alternating runs: p99 in ms / MiB/s | One round of 128 KiB | The measured window |
+|---|---|---|
+| Closed; writes, same host | 2.6; 2.3; 2.2 / 95; 98; 101 | 3.2; 3.7; 2.5 / 215; 231; 248 |
+| Closed; writes, other host | 2.9; 1.8; 2.0 / 91; 101; 104 | 2.4; 2.4; 2.2 / 223; 230; 266 |
+| Sparse; writes, same host | 3.0; 4.9; 2.2 / 93; 106; 111 | 2.8; 3.2; 3.0 / 228; 251; 245 |
+| Busy; writes | 3.3; 17; 2.8 / 97; 120; 90 | 3.2; 3.1; 3.4 / 254; 213; 220 |
+| Closed; reads, same host | 2.3; 9.6; 1.5 / 149; 112; 202 | 2.4; 2.2; 2.0 / 481; 445; 490 |
+| Busy; reads | 3.2; 20; 3.2 / 128; 114; 148 | 3.3; 3.8; 3.3 / 465; 414; 410 |
+
+The hypervisor disturbed the old build's second run. **Writes are 2.3 times as fast and reads 3.2 times. A busy unit's p99 is about the same, and a lone neighbor's is up to 0.9 ms longer.**
+On the virtual clock, behind one queue of 200-2,000 MiB/s and a round trip of 1 ms, writes get 65-79% of the bandwidth and reads 84-93% (`TestWindowUsesTheFreeBandwidthAndKeepsTheQueueShort`). At 5 ms it is 41-71% and 55-88%.
+
+- **A wrong guess:** two rounds of half a window each. They queue as bursts, so writes got 23% of 800 MiB/s at 5 ms. Rounds of at most 256 KiB get 55%.
+- **The goal, all the free bandwidth at the same p99, is missed.** The first table shows that no window has both: a flush covers every byte before it in the one log, and a commit takes longer with its bytes. That needs a second log and mirror stream for large writes.
+- Not measured: several paced images, vhost-user, and the main job beside a transfer.

@@ -10,21 +10,15 @@ import (
 )
 
 // A session, a unit's log and its mirror stream are each first in, first out, and a flush covers all that precedes it.
-// So a neighbor's sync waits for every byte that other files have sent and not yet saved, and only their senders can
-// shorten that. While a file has a neighbor, it sends its large transfers in rounds: one window of data, which must be
-// read or durable before the next starts. The rest waits here, where no other file is behind it.
+// So a neighbor's sync waits for every byte that other files have queued, and only their senders can shorten that.
+// While a file has a neighbor, a window limits the bytes of its large transfers that are sent and not yet read or durable.
+// The rest waits here, where no other file is behind it.
 //
 // The file's commands keep their order, except that a small read without the ORDERED attribute may pass, as it may in any
 // target. An added flush releases no retained write (safety rule 10), and a waiting command counts as in flight (rule 6).
 
-const (
-	// minBulkSize is the size, in bytes, from which a transfer is large. A flush of less is small.
-	minBulkSize = 256 << 10
-	// pacedTransferSize bytes take a unit less time than a small sync. A window is a multiple of it.
-	pacedTransferSize = 128 << 10
-	// pacedBytesPerSecond widens the window where rounds take long. It bounds the time in which a file saves its retained writes.
-	pacedBytesPerSecond = 128 << 20
-)
+// minBulkSize is the size, in bytes, from which a transfer is large. A flush of less is small.
+const minBulkSize = 256 << 10
 
 // pacedSession is the part of initiator.Session that a pacer uses.
 type pacedSession interface {
@@ -39,16 +33,13 @@ type pacer struct {
 	session pacedSession
 	flow    fairness.Flow
 
-	mutex   sync.Mutex
-	waiting []pacedCommand // Empty unless the state is stateProbing or stateEndingRound.
-	state   pacerState
-	// transferTime is that of the latest large transfer, and roundTime when the round got its last command.
-	transferTime, roundTime time.Time
-	windowSize, roundSize   int
-	hasWrites               bool // In this round.
-	// completer is that of the command which ends the round, or nil for addedFlush.
-	completer  initiator.Completer
-	addedFlush initiator.Command
+	mutex        sync.Mutex
+	waiting      []pacedCommand // Empty unless a round is in flight.
+	state        pacerState
+	transferTime time.Time // Of the latest large transfer.
+	window       window
+	// roundsSize counts the bytes of the rounds in flight, and unflushedSize the paced writes that are in no round yet.
+	roundsSize, unflushedSize int
 }
 
 type pacerState uint8
@@ -59,9 +50,7 @@ const (
 	// stateProbeDue and stateProbing precede and follow a command whose response tells whether the unit has a neighbor.
 	stateProbeDue
 	stateProbing
-	// stateFillingRound and stateEndingRound precede and follow the last command of a round.
-	stateFillingRound
-	stateEndingRound
+	statePaced
 )
 
 type pacedCommand struct {
@@ -70,15 +59,18 @@ type pacedCommand struct {
 	size int
 }
 
+// round is the bytes that one command takes out of the window: its own for a read, and those of the earlier writes for a flush.
+type round struct {
+	pacer     *pacer
+	completer initiator.Completer // That of the command, or nil for an added flush.
+	size      int                 // It is 0 for the probe.
+	startTime time.Time
+	isBase    bool // It is the only one in flight, and has at most one command's bytes.
+}
+
 func isFlush(command *initiator.Command) bool {
 	return command.CDB.Opcode() == scsi.OpSynchronizeCache10
 }
-
-func (p *pacer) hasNeighbor(now time.Time) bool {
-	return p.session.HasNeighbor() || p.flow.HasNeighbor(now)
-}
-
-func (p *pacer) isBlockedLocked() bool { return p.state == stateProbing || p.state == stateEndingRound }
 
 func (p *pacer) isPacing() bool {
 	p.mutex.Lock()
@@ -92,16 +84,13 @@ func (p *pacer) hasWaitingCommands() bool {
 	return len(p.waiting) > 0
 }
 
-// updateStateLocked precedes each command of a large transfer.
-func (p *pacer) updateStateLocked(now time.Time) {
-	switch {
-	case p.isBlockedLocked():
-	case now.Sub(p.transferTime) >= fairness.NeighborTimeout: // The session's latest response may be as old.
-		p.state = stateProbeDue
-	case p.state == stateUnpaced:
-		p.startRoundLocked(now, 0)
+// checkNeighborLocked starts or ends the pacing.
+func (p *pacer) checkNeighborLocked(now time.Time) {
+	if !p.session.HasNeighbor() && !p.flow.HasNeighbor(now) {
+		p.state = stateUnpaced
+	} else if p.state != statePaced {
+		p.state, p.window = statePaced, window{}
 	}
-	p.transferTime = now
 }
 
 // enqueue passes command to the session now or later. isBulk says that it belongs to a large transfer.
@@ -114,72 +103,93 @@ func (p *pacer) enqueue(command *initiator.Command, isBulk bool) {
 	defer p.mutex.Unlock()
 	next := pacedCommand{Command: command}
 	if isBulk {
-		next.size = len(command.Output) + len(command.Input)
-		p.updateStateLocked(time.Now())
+		now := time.Now()
+		switch {
+		case p.state == stateProbing || p.roundsSize > 0: // Its completion checks.
+		case now.Sub(p.transferTime) >= fairness.NeighborTimeout: // The session's latest response may be as old.
+			p.state = stateProbeDue
+		default:
+			p.checkNeighborLocked(now)
+		}
+		next.size, p.transferTime = len(command.Output)+len(command.Input), now
 	}
 	if len(p.waiting) > 0 || !p.tryPassLocked(next) {
 		p.waiting = append(p.waiting, next)
 	}
 }
 
-// tryPassLocked enqueues next at the session, unless it has to wait for the next round.
+// tryPassLocked enqueues next at the session, unless it has to wait for the end of a round.
 func (p *pacer) tryPassLocked(next pacedCommand) bool {
 	switch {
-	case p.isBlockedLocked() && next.size > 0:
+	case isFlush(next.Command) && p.unflushedSize > 0:
+		p.startWriteRoundLocked(next.Command)
+	case next.size == 0 || p.state == stateUnpaced:
+	case p.state == stateProbeDue:
+		p.state = stateProbing
+		p.startRoundLocked(next.Command, 0)
+	case p.state == stateProbing || !p.makeRoomLocked(next.size):
 		return false
-	case p.state == stateProbeDue && next.size > 0:
-		p.blockOnLocked(next.Command, stateProbing)
-	case p.state != stateFillingRound:
-	case p.roundSize >= p.windowSize && next.size > 0:
-		p.addedFlush = initiator.Command{CDB: scsi.NewSynchronizeCache(), Ordered: true}
-		p.blockOnLocked(&p.addedFlush, stateEndingRound)
-		p.session.Enqueue(&p.addedFlush)
-		return false
+	case len(next.Output) > 0:
+		p.unflushedSize += next.size
 	default:
-		p.roundSize += next.size
-		p.hasWrites = p.hasWrites || next.size > 0 && len(next.Output) > 0
-		if p.roundSize >= p.windowSize && (isFlush(next.Command) || !p.hasWrites) {
-			p.blockOnLocked(next.Command, stateEndingRound)
-		}
+		p.startRoundLocked(next.Command, next.size)
 	}
 	p.session.Enqueue(next.Command)
 	return true
 }
 
-func (p *pacer) blockOnLocked(command *initiator.Command, state pacerState) {
-	p.state, p.roundTime = state, time.Now()
-	p.completer, command.Completer = command.Completer, p
-}
-
-// startRoundLocked follows a round of lastDuration, or 0 if there was none.
-func (p *pacer) startRoundLocked(now time.Time, lastDuration time.Duration) {
-	p.state, p.roundSize, p.hasWrites = stateUnpaced, 0, false
-	if p.hasNeighbor(now) {
-		transferCount := max(1, int(lastDuration.Seconds()*pacedBytesPerSecond/pacedTransferSize))
-		p.state, p.windowSize = stateFillingRound, transferCount*pacedTransferSize
+// makeRoomLocked reports whether size more bytes fit the window. If not, a round is in flight afterwards.
+// A window has at least two rounds, so that the unit receives one while it commits another. Larger ones than minBulkSize would queue as bursts.
+func (p *pacer) makeRoomLocked(size int) (hasRoom bool) {
+	windowSize, sentSize := p.window.getSize(time.Now()), p.roundsSize+p.unflushedSize
+	hasRoom = sentSize == 0 || sentSize+size <= windowSize
+	if p.unflushedSize > 0 && (!hasRoom || p.unflushedSize+size/2 > min(windowSize/2, minBulkSize)) {
+		flush := &initiator.Command{CDB: scsi.NewSynchronizeCache(), Ordered: true}
+		p.startWriteRoundLocked(flush)
+		p.session.Enqueue(flush)
 	}
+	return hasRoom
 }
 
-// Complete implements initiator.Completer for the command that ends a round or a probe. A lost
-// session fails every later command, so the queue empties in that case too.
-func (p *pacer) Complete(command *initiator.Command, err error) {
+func (p *pacer) startWriteRoundLocked(flush *initiator.Command) {
+	p.startRoundLocked(flush, p.unflushedSize)
+	p.unflushedSize = 0
+}
+
+func (p *pacer) startRoundLocked(command *initiator.Command, size int) {
 	now := time.Now()
-	p.mutex.Lock()
-	completer := p.completer
-	if completer == nil && err != nil {
-		p.session.Close() // The unit may have dropped cached writes. Each file then replays its own.
+	isBase := p.roundsSize == 0 && size <= minBulkSize && p.window.getSize(now) < 2*pacedTransferSize
+	command.Completer = &round{pacer: p, completer: command.Completer, size: size, startTime: now, isBase: isBase}
+	p.roundsSize += size
+}
+
+// Complete implements initiator.Completer. A lost session fails every later command, so the queue empties in that case too.
+func (r *round) Complete(command *initiator.Command, err error) {
+	if r.completer == nil && err != nil {
+		r.pacer.session.Close() // The unit may have dropped cached writes. Each file then replays its own.
 	}
-	p.startRoundLocked(now, now.Sub(p.roundTime))
-	hasWaiting := len(p.waiting) > 0
+	if r.pacer.endRound(r, time.Now()) {
+		r.pacer.session.SendInBackground()
+	}
+	if r.completer != nil {
+		command.Completer = r.completer
+		r.completer.Complete(command, err)
+	}
+}
+
+// endRound passes the commands that now fit the window, and reports whether any have waited.
+func (p *pacer) endRound(r *round, now time.Time) (hasWaiting bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hasWaiting = len(p.waiting) > 0
+	if p.roundsSize -= r.size; r.size > 0 {
+		if p.window.recordLatency(now, now.Sub(r.startTime), r.isBase); hasWaiting {
+			p.window.adjustSize(r.size)
+		}
+	}
+	p.checkNeighborLocked(now)
 	for len(p.waiting) > 0 && p.tryPassLocked(p.waiting[0]) {
 		p.waiting = p.waiting[1:]
 	}
-	p.mutex.Unlock()
-	if hasWaiting {
-		p.session.SendInBackground()
-	}
-	if completer != nil {
-		command.Completer = completer
-		completer.Complete(command, err)
-	}
+	return hasWaiting
 }

@@ -33,13 +33,14 @@ type pacerTest struct {
 func newPacerTest(hasNeighbor bool) *pacerTest {
 	p := &pacerTest{hasNeighbor: hasNeighbor, letters: map[*initiator.Command]byte{}}
 	p.pacer.session, p.pacer.flow = p, new(fairness.Tracker).NewFlow()
-	p.letters[&p.pacer.addedFlush] = '+'
 	return p
 }
 
 func (p *pacerTest) Enqueue(commands ...*initiator.Command) {
 	command := commands[0]
-	if p.inFlight = append(p.inFlight, command); p.letters[command] != '+' {
+	if p.inFlight = append(p.inFlight, command); p.letters[command] == 0 {
+		p.letters[command] = '+'
+	} else {
 		p.sent = append(p.sent, command)
 	}
 }
@@ -86,19 +87,19 @@ func (p *pacerTest) runRoundTrips(duration time.Duration, err error) string {
 	return strings.Join(roundTrips, " ")
 }
 
-func TestPacerSendsOneWindowPerRoundTripBesideANeighbor(t *testing.T) {
+func TestPacerStartsWithOneTransferPerRoundTripBesideANeighbor(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasNeighbor       bool
 		duration          time.Duration
 		letters, expected string
 	}{
 		"lone writer":        {false, time.Millisecond, "WWWWWf", "W WWWWf"},
-		"writer":             {true, time.Millisecond, "WWWWf", "W W+ W+ Wf"},
-		"reader":             {true, time.Millisecond, "RRRR", "R R R R"},
+		"writer":             {true, time.Millisecond, "WWWWf", "W W+ W+Wf"},
+		"reader":             {true, time.Millisecond, "RRRR", "R R RR"},
 		"pipelined syncs":    {true, time.Millisecond, "WfWfWf", "Wf Wf Wf"},
 		"small commands":     {true, time.Millisecond, "WwfwfWWrowf", "Wwfwfr W+ Wowf"},
-		"slow unit":          {true, 3 * time.Millisecond, "WWWWWWWf", "W WWW+ WWWf"},
-		"read after a write": {true, 2 * time.Millisecond, "WWRRR", "W WR+ RR"},
+		"slow unit":          {true, 3 * time.Millisecond, "WWWWWWWf", "W W+ WW+W+ WWf"},
+		"read after a write": {true, 2 * time.Millisecond, "WWRRR", "W W+ RR R"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -121,9 +122,9 @@ func TestPacerFollowsTheNeighborsStartAndEnd(t *testing.T) {
 		requireRoundTrips("W WWf")
 		requireRoundTrips("WWWf")
 		p.hasNeighbor = true
-		requireRoundTrips("W+ W+ Wf")
+		requireRoundTrips("W+ W+Wf")
 		p.hasNeighbor = false
-		requireRoundTrips("W+ WWf")
+		requireRoundTrips("WWWf")
 		time.Sleep(fairness.NeighborTimeout)
 		requireRoundTrips("W WWf")
 	})
