@@ -94,6 +94,8 @@ type FinishWrite struct {
 	MinSize uint64
 	// PageSize is set for the WRITE of a stock client.
 	PageSize uint64 `since:"4"`
+	// Counters have the effect of a RecordFlushCounters.
+	Counters []UnitFlushCounter `since:"8"`
 }
 
 func (c FinishWrite) apply(s *State) (WriteResult, error) {
@@ -105,6 +107,7 @@ func (c FinishWrite) apply(s *State) (WriteResult, error) {
 		return WriteResult{}, err
 	}
 	result := WriteResult{Size: max(file.Size, c.MinSize), SizeChanged: c.MinSize > file.Size}
+	s.raiseFlushCounters(c.Counters...)
 	s.trackAppends(file, c.MinSize, c.PageSize)
 	file.Size = result.Size
 	s.storeModified(&file)

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -81,4 +82,30 @@ func TestOldDiskCannotHideAWriteOfTheLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The counter of such a write is in its FinishWrite.
+func TestOldDiskCannotHideAMediatedWriteOfAnOrdinaryFile(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 1, ReplicaCounts: []int{1}}, func(c *Cluster) {
+		c.Hosts[0].ConfigureClient = func(settings *client.Config) { settings.DisableDirectIO = true }
+		c.Hosts[0].Kill()
+		c.Hosts[0].Start()
+		c.RequireProgress("the scenario", func() {
+			ctx := context.Background()
+			CallUntilSuccess(c, admin.CreateImage, admin.CreateImageRequest{Name: "shared", SizeBytes: 1 << 20, IsShared: true})
+			connected, _, err := c.Hosts[0].WaitForClient(ctx)
+			c.RequireSuccess(err)
+			file, err := connected.Open(ctx, "shared", client.OpenOptions{})
+			c.RequireSuccess(err)
+			saveByte := func(value byte) {
+				_, err := file.WriteAt([]byte{value}, 0)
+				c.RequireSuccess(errors.Join(err, file.Sync(ctx)))
+			}
+			saveByte(1)
+			c.requireOldDiskRefused(c.Units[0][0], func() { saveByte(2) })
+			c.RequireSuccess(file.Close(ctx))
+			deleteUntilAbsent(c, admin.DeleteImage, admin.DeleteImageRequest{Name: "shared", Force: true})
+		})
+	})
 }

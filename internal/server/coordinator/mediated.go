@@ -8,6 +8,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // ReadFile reads the committed data of a file at offset into buffer. It returns
@@ -120,7 +121,7 @@ func (c *Coordinator) attemptWrite(a *access, segments []Segment) error {
 	}
 	if c.loadRemainingRanges(a, metadata.RangeSet{}.Union(ranges)); a.logsTransfers {
 		if segments = clipSegments(segments, a.remaining); len(segments) == 0 {
-			return c.finishWrite(a, 0)
+			return c.finishWrite(a, 0, nil)
 		}
 		ranges, span, _ = measureSegments(segments)
 	}
@@ -142,11 +143,16 @@ func (c *Coordinator) attemptWrite(a *access, segments []Segment) error {
 		}
 	}
 	return c.runAppend(a.file, span.End, func() error {
-		if err := c.writeSegmentsOnce(a, segments, extents); err != nil {
+		var counters []metadata.UnitFlushCounter
+		deferCounters := func(flushed []metadata.UnitFlushCounter) error {
+			counters = flushed
+			return nil
+		}
+		if err := c.writeSegmentsOnce(a, segments, extents, deferCounters); err != nil {
 			_ = c.resolveWrites(a.file, span) // That drops its checksums. After a failure, the next writer resolves it.
 			return err
 		}
-		return c.finishWrite(a, span.End)
+		return c.finishWrite(a, span.End, counters)
 	})
 }
 
@@ -197,7 +203,7 @@ func (c *Coordinator) proposeWriteIfNeeded(a *access, command metadata.PrepareWr
 }
 
 // writeSegments durably writes each segment to the extents with the same index.
-func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]base.Extent) error {
+func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]base.Extent, recordCounters units.CounterRecorder) error {
 	operation := func(ctx context.Context, sessions extentio.Sessions) error {
 		var list extentio.CommandList
 		batchStart := 0
@@ -216,7 +222,7 @@ func (c *Coordinator) writeSegments(a *access, segments []Segment, extents [][]b
 		}
 		return executeDurably(ctx, sessions, &list)
 	}
-	return c.writeOverClaims(a, func() error { return c.runWrite(a, operation) })
+	return c.writeOverClaims(a, func() error { return c.runWrite(a, recordCounters, operation) })
 }
 
 // executeDurably runs list followed by a flush of each of its units, and empties it.
@@ -232,17 +238,21 @@ func executeDurably(ctx context.Context, sessions extentio.Sessions, list *exten
 	return sessions.Execute(ctx, list.Commands())
 }
 
-// finishWrite records a write that ended at end. An overwrite that is not pending needs a log entry
+// finishWrite records a write that ended at end, with its unlogged flush counters. An overwrite that is not pending needs a FinishWrite
 // only for stock clients: they validate a cache or a backup by the attributes, and
 // their delayed requests can reach a later term through a follower.
-func (c *Coordinator) finishWrite(a *access, end base.FileOffset) error {
+func (c *Coordinator) finishWrite(a *access, end base.FileOffset, counters []metadata.UnitFlushCounter) error {
 	needsEntry, err := Query(c, func(state *metadata.State) (bool, error) {
 		client, _ := state.GetClient(a.Client)
 		file, err := state.GetFile(a.file)
 		return uint64(end) > file.Size || client.Stock || state.HasSeenStockClient() || c.Units.HasStockHosts(), err
 	})
-	if err == nil && (needsEntry || c.hasPendingWrite(a)) {
-		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end), PageSize: a.PageSize})
+	needsEntry = needsEntry || c.hasPendingWrite(a)
+	if err == nil && (!needsEntry || c.GetClusterVersion() < base.ClusterVersion8) {
+		err, counters = c.Units.LogFlushCounters(counters), nil
+	}
+	if err == nil && needsEntry {
+		_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(end), PageSize: a.PageSize, Counters: counters})
 	}
 	return err
 }

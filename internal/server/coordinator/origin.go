@@ -77,12 +77,12 @@ func (p *sessionPing) waitForAnswer() error {
 }
 
 // runWrite is units.Manager.RunFileWrite on behalf of a.
-func (c *Coordinator) runWrite(a *access, operation units.Operation) error {
+func (c *Coordinator) runWrite(a *access, recordCounters units.CounterRecorder, operation units.Operation) error {
 	a.restorableClaims.Ranges = nil
 	if a.Origin == nil {
-		return c.Units.RunFileWrite(operation)
+		return c.Units.RunFileWrite(recordCounters, operation)
 	}
-	return c.Units.RunFileWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return c.Units.RunFileWrite(recordCounters, func(ctx context.Context, sessions extentio.Sessions) error {
 		return operation(ctx, func(ctx context.Context, id base.UnitID) (*initiator.Session, error) {
 			session, err := sessions(ctx, id)
 			if err == nil {

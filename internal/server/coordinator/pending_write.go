@@ -13,6 +13,7 @@ import (
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/server/jobs"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // Data reaches a unit before the log has the result of its request. If the request is interrupted in
@@ -100,9 +101,9 @@ func (c *Coordinator) beginWrite(a *access, parts []base.Extent, checksums [][]u
 }
 
 // writeSegmentsOnce is writeSegments for disjoint segments. It removes them from a.remaining.
-func (c *Coordinator) writeSegmentsOnce(a *access, segments []Segment, extents [][]base.Extent) error {
+func (c *Coordinator) writeSegmentsOnce(a *access, segments []Segment, extents [][]base.Extent, recordCounters units.CounterRecorder) error {
 	if len(segments) == 0 || !a.logsTransfers {
-		return c.writeSegments(a, segments, extents)
+		return c.writeSegments(a, segments, extents, recordCounters)
 	}
 	var parts []base.Extent
 	var checksums [][]uint64
@@ -116,7 +117,7 @@ func (c *Coordinator) writeSegmentsOnce(a *access, segments []Segment, extents [
 	if err := c.beginWrite(a, parts, checksums); err != nil {
 		return err
 	}
-	err := c.writeSegments(a, segments, extents)
+	err := c.writeSegments(a, segments, extents, recordCounters)
 	if err == nil {
 		a.remaining = remaining
 	}
@@ -135,7 +136,7 @@ func (c *Coordinator) zeroBlocksOnce(a *access, blocks base.FileRange) error {
 			return err
 		}
 	}
-	err = c.runWrite(a, func(ctx context.Context, sessions extentio.Sessions) error {
+	err = c.runWrite(a, c.Units.LogFlushCounters, func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, parts)
 	})
 	if err == nil {
@@ -190,8 +191,10 @@ func (c *Coordinator) findMatchingRanges(id base.FileID, transfers []metadata.Tr
 		list.AddRead(extents, sectors.Start, stored[index].Data)
 	}
 	err := c.Units.RunRead(func(ctx context.Context, sessions extentio.Sessions) error {
-		if mustFlush {
-			return executeDurably(ctx, sessions, &list)
+		if mustFlush { // The interrupted write has not logged its counter.
+			return c.Units.WithLoggedFlushes(func(ctx context.Context, sessions extentio.Sessions) error {
+				return executeDurably(ctx, sessions, &list)
+			})(ctx, sessions)
 		}
 		return sessions.Execute(ctx, list.Commands())
 	})

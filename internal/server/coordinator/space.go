@@ -51,7 +51,7 @@ func (c *Coordinator) allocateAndGrow(ctx context.Context, requester Requester, 
 				return err
 			}
 		}
-		return c.finishWrite(a, minSize)
+		return c.finishWrite(a, minSize, nil)
 	}
 	return c.runAccess(ctx, a)
 }
@@ -225,7 +225,7 @@ func (c *Coordinator) zeroPartialBlocks(a *access, fileRange base.FileRange) err
 			segmentExtents = append(segmentExtents, extents)
 		}
 	}
-	return c.writeSegmentsOnce(a, segments, segmentExtents)
+	return c.writeSegmentsOnce(a, segments, segmentExtents, c.Units.LogFlushCounters)
 }
 
 // zeroKeptBlocks zeroes the whole blocks of fileRange that lie outside freed, or that a snapshot or another image may see.

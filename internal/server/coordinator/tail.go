@@ -64,7 +64,7 @@ func (c *Coordinator) overwriteUnreadableTail(a *access, segments []Segment, ext
 		return nil
 	}
 	data := segments[index].Data[lastBlock.Start-segments[index].Offset:][:base.BlockSize]
-	if err := c.writeSegments(a, []Segment{{lastBlock.Start, data}}, extents[index:]); err != nil {
+	if err := c.writeSegments(a, []Segment{{lastBlock.Start, data}}, extents[index:], c.Units.LogFlushCounters); err != nil {
 		return err
 	}
 	return c.cleanTail(a.file, a.held.End)
@@ -74,7 +74,7 @@ func (c *Coordinator) zeroBeyondSize(extents []base.Extent) error {
 	if len(extents) == 0 {
 		return nil
 	}
-	return c.Units.RunFileWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+	return c.Units.RunFileWrite(c.Units.LogFlushCounters, func(ctx context.Context, sessions extentio.Sessions) error {
 		return zeroExtents(ctx, sessions, extents)
 	})
 }

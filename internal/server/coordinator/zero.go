@@ -31,7 +31,7 @@ func (c *Coordinator) ZeroRange(ctx context.Context, requester Requester, id bas
 			_, err = proposeFor(c, a, metadata.FinishWrite{File: a.file, MinSize: uint64(zeroed.End)})
 			return err
 		}
-		return c.finishWrite(a, zeroed.End)
+		return c.finishWrite(a, zeroed.End, nil)
 	}
 	err = c.runAccess(ctx, a)
 	return byteCount, err

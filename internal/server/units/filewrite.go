@@ -16,8 +16,8 @@ import (
 
 // RunFileWrite is RunWrite for a durable change of a file's data. No host is a witness of that on a third-party
 // unit, so it returns only once the log has a later stamp from the same session (safety rule 13).
-func (m *Manager) RunFileWrite(operation Operation) error {
-	return m.RunWrite(func(ctx context.Context, sessions extentio.Sessions) error {
+func (m *Manager) RunFileWrite(recordCounters CounterRecorder, operation Operation) error {
+	return m.runWrite(recordCounters, func(ctx context.Context, sessions extentio.Sessions) error {
 		used := map[base.UnitID]*initiator.Session{}
 		err := operation(ctx, func(ctx context.Context, id base.UnitID) (*initiator.Session, error) {
 			session, err := sessions(ctx, id)

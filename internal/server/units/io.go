@@ -32,8 +32,12 @@ func (m *Manager) RunRead(operation Operation) error {
 // that takes, and runs the operation again. So nothing that the operation sent can
 // land after RunWrite has returned (safety rule 6), unless the term has ended.
 func (m *Manager) RunWrite(operation Operation) error {
+	return m.runWrite(m.LogFlushCounters, operation)
+}
+
+func (m *Manager) runWrite(recordCounters CounterRecorder, operation Operation) error {
 	for {
-		lost, err := m.attemptOperation(m.withConfirmation(m.leader.Context(), m.WithLoggedFlushes(operation)))
+		lost, err := m.attemptOperation(m.withConfirmation(m.leader.Context(), m.withFlushCounters(operation, recordCounters)))
 		if len(lost) == 0 {
 			return err
 		}

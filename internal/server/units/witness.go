@@ -69,6 +69,21 @@ func (l *link) compareWitnesses(status control.Status, identity control.Identity
 // WithLoggedFlushes makes operation log its flush counter of each unit without a mirror in sync before it succeeds.
 // No host has a receipt of those flushes, and the leader may die before recordFlushCounters (safety rule 13).
 func (m *Manager) WithLoggedFlushes(operation Operation) Operation {
+	return m.withFlushCounters(operation, m.LogFlushCounters)
+}
+
+// CounterRecorder is Manager.LogFlushCounters, or a function that has the counters logged before its request succeeds.
+type CounterRecorder = func([]metadata.UnitFlushCounter) error
+
+// LogFlushCounters makes later leaders witnesses of counters.
+func (m *Manager) LogFlushCounters(counters []metadata.UnitFlushCounter) (err error) {
+	if len(counters) > 0 {
+		_, err = metastore.Propose(m.leader, metadata.RecordFlushCounters{Counters: counters})
+	}
+	return err
+}
+
+func (m *Manager) withFlushCounters(operation Operation, recordCounters CounterRecorder) Operation {
 	return func(ctx context.Context, sessions extentio.Sessions) error {
 		usedSessions := map[base.UnitID]*initiator.Session{}
 		err := operation(ctx, func(ctx context.Context, id base.UnitID) (session *initiator.Session, err error) {
@@ -80,33 +95,26 @@ func (m *Manager) WithLoggedFlushes(operation Operation) Operation {
 		if err != nil {
 			return err
 		}
-		var command metadata.RecordFlushCounters
+		var counters []metadata.UnitFlushCounter
 		for _, id := range slices.Sorted(maps.Keys(usedSessions)) {
 			unit, _, _ := m.getUnit(id)
 			if counter := usedSessions[id].FlushReceipt().Counter; !unit.ThirdParty && !unit.Mirror.IsRedundant() && counter > unit.FlushCounter {
-				command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: id, Counter: counter})
+				counters = append(counters, metadata.UnitFlushCounter{Unit: id, Counter: counter})
 			}
 		}
-		if len(command.Counters) > 0 {
-			_, err = metastore.Propose(m.leader, command)
-		}
-		return err
+		return recordCounters(counters)
 	}
 }
 
 // recordFlushCounters replicates the flush counters, so that later leaders are witnesses too.
 func (m *Manager) recordFlushCounters(units []metadata.Unit) error {
-	var command metadata.RecordFlushCounters
+	var counters []metadata.UnitFlushCounter
 	for _, unit := range units {
 		if l, found := m.links.find(unit.ID); found {
 			if counter := l.getIdentity(unit, false).MinimumFlushCounter; counter > unit.FlushCounter {
-				command.Counters = append(command.Counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: counter})
+				counters = append(counters, metadata.UnitFlushCounter{Unit: unit.ID, Counter: counter})
 			}
 		}
 	}
-	if len(command.Counters) == 0 {
-		return nil
-	}
-	_, err := metastore.Propose(m.leader, command)
-	return err
+	return m.LogFlushCounters(counters)
 }
