@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ func TestAPI(t *testing.T) {
 		"ReusedDiscards":  testReusedDiscards,
 		"FragmentedFile":  testFragmentedFile,
 		"MediatedHold":    testMediatedHoldTimeout,
+		"WaitingSyncs":    testWaitingSyncsShareOneCall,
 		"HoldTimeout":     testHoldTimeout,
 		"Cancellation":    testCancellation,
 		"CloseSaves":      testCloseSaves,
@@ -223,6 +225,39 @@ func testMediatedHoldTimeout(t *testing.T, cluster *testcluster.Cluster) {
 	testcluster.WaitUntil(t, "the held write is sent without a sync", func() bool { return host.Statistics().MediatedWriteBytes == 2*blockSize })
 	if elapsed := time.Since(startTime); elapsed < 5*host.config.HoldTimeout {
 		t.Errorf("the write was held for %v, expected five times HoldTimeout", elapsed)
+	}
+	file.requireData(0, data)
+}
+
+// The first sync saves a write or has nothing to save. The host is cut off when it completes.
+func testWaitingSyncsShareOneCall(t *testing.T, cluster *testcluster.Cluster) {
+	const syncCount = 8
+	host, data := startHost(t, cluster, client.Config{DisableDirectIO: true, HoldTimeout: time.Hour}), newRandomBytes(1, blockSize)
+	file := host.openFile(host.createFile(client.CreateOptions{Size: mebibyte}))
+	file.save(0, make([]byte, blockSize))
+	for _, hasWrite := range []bool{true, false} {
+		if hasWrite {
+			file.write(0, data)
+		}
+		results, isolateOnce := make(chan error, syncCount), sync.OnceFunc(host.isolate)
+		var syncs []*client.Request
+		for range syncCount {
+			syncs = append(syncs, &client.Request{Operation: client.OperationSync, OnComplete: func(_ *client.Request, err error) {
+				isolateOnce()
+				results <- err
+			}})
+		}
+		file.Submit(syncs...)
+		for index := range syncCount {
+			select {
+			case err := <-results:
+				require.NoError(t, err)
+			case <-newContext(t).Done():
+				host.reconnect()
+				t.Fatalf("with hasWrite=%v, sync %d waits for a call of its own", hasWrite, index)
+			}
+		}
+		host.reconnect()
 	}
 	file.requireData(0, data)
 }

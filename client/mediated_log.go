@@ -78,7 +78,7 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 		err = n.retakeImage(file)
 	}
 	if err == nil {
-		err = n.writeLogThroughServer(file)
+		err = n.confirmWaitingSyncs(file, func() error { return n.writeLogThroughServer(file) })
 	}
 	isRejected := errors.Is(err, ErrWriteRejected)
 	n.mutex.Lock()

@@ -49,11 +49,23 @@ func (n *inode) startKeyCheck(request *Request) (prerequisite step, isStarted bo
 
 // confirmSync is the step that gets the proof from the server.
 func (n *inode) confirmSync(request *Request) error {
-	err := n.checkWritable(request)
+	return n.confirmWaitingSyncs(request.file, func() error { return n.checkWritable(request) })
+}
+
+// confirmWaitingSyncs runs call within a step. Its success is the proof for every sync of file that waits when it starts.
+func (n *inode) confirmWaitingSyncs(file *File, call func() error) error {
+	n.mutex.Lock()
+	syncs := slices.DeleteFunc(n.waiting.list(), func(other *Request) bool { return other.Operation != OperationSync || other.file != file })
+	n.mutex.Unlock()
+	if err := call(); err != nil {
+		return err
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	request.isConfirmed = err == nil
-	return err
+	for _, request := range syncs {
+		request.isConfirmed = true
+	}
+	return nil
 }
 
 // keyCheck is the command that gets the proof from a unit.

@@ -35,7 +35,7 @@ It is on ([decision](decisions/wait-for-writers.md)).
 
 1. The hosts' stamps on a third-party unit are not timed, nor is the leader's after each write through the server, which verifies the whole disk identity each time.
 2. `test/simulation` has its own unit manager, which does not wait.
-3. Each write through the server to a unit without a mirror in sync takes one more Raft commit, whose counter `FinishWrite` could carry. That is not measured.
+3. Each overwrite of an image through the server to a unit without a mirror in sync takes one more Raft commit ([options](decisions/mediated-io.md#the-flush-counters-commit)).
 4. `RunFileWrite` and `WithLoggedFlushes` overlap, and should be one function. The operator of `PromisesAcrossRestarts` trusts the disk for any host, so that test cannot see a wait that never ends.
 
 ## The archive
@@ -105,7 +105,7 @@ Every host gets its own agent only if the counts of machines and of their agents
 
 ## Limits, sector size and usage
 
-All are on ([decision](decisions/image-limits.md)). So is the [pacing of large transfers](decisions/fairness.md). Writes still raise a neighbor's p99 1.8-2.8 times. Paced images do not share one window, and pacing was not measured over vhost-user or beside the main job.
+All are on ([decision](decisions/image-limits.md)). So is the [pacing of large transfers](decisions/fairness.md). A paced transfer gets a third of its rate, and writes still raise a lone neighbor's p99 up to 3 times. Paced images do not share one window, and pacing was not measured over vhost-user or beside the main job.
 
 ## Rebalancing
 

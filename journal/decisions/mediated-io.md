@@ -73,3 +73,32 @@ lack of space. First writes, partial sectors and ordinary files still complete o
 
 Wrong guess: holding was expected to give eight writes per call, and so several times the rate. At these rates most images take about a second to
 collect eight, so the timeout sent them first. An early direct write shortens its sync; an early mediated one only adds a call.
+
+## The flush counter's commit
+
+Since 0.4.0, a write to a unit without a mirror in sync [logs its flush counter](wait-for-writers.md). These runs have Ganesha's shape with `duration_s=1.5 warmup_s=0.3` and single replicas on tmpfs,
+on a VM of 32 AMD EPYC cores that ran nothing else. Each cell has three runs, in thousand saved writes/s. The rows of a group alternated on one VM.
+
+| Build | Servers' logs on tmpfs | On a disk | On a disk, with `wait_for_sync=true` |
+|---|---|---|---|
+| 0.3.0 | 125; 127; 129 | 121; 127; 125 | |
+| With the commit | 78; 79; 80 | 67; 69; 70 | |
+| Without it, which is unsafe | 122; 123; 123 | 121; 123; 120 | |
+| One entry at a time for all waiting writes | 76; 76; 79 | 69; 67; 69 | |
+| *Second group:* with the commit | 74; 84; 82 | 59; 75; 67 | |
+| Queued syncs move behind the overwrites between them | 83; 88; 84 | 72; 73; 73 | |
+| *Third group:* 0.3.0 | 120; 125; 128 | 115; 125; 120 | 100; 109; 104 |
+| **One call confirms all syncs that wait for it** | 126; 133; 127 | 100; 102; 101 | 38; 39; 37 |
+
+So the commit is the whole loss. Two guesses were wrong: that the number of entries matters, and that each sync made a call of eight writes. A trace showed calls of 31 writes, each followed by three syncs with nothing
+to save. Each of those asked the server for its own proof, one after the other. A call now is the proof for every sync that waits when it starts.
+
+**That recovers the rate only for a guest with several syncs in flight.** One that waits for each sync still pays a commit for it, and saves 37% of 0.3.0's rate with the logs on a disk.
+A write to an ordinary file, or beside a Linux mount, has a `FinishWrite`, which now carries the counter and so saves one entry. That was not timed. The check of an interrupted write logs its own flush's counter.
+
+| Not built | Why |
+|---|---|
+| Confirm the log once for each connection and unit session, not before each write | A reverted leader whose connections were idle since its snapshot could write for a host that has been fenced since |
+| Log the counter during the flush | After a power loss of both, a current disk that had not finished that flush would look old |
+| Give the receipt to the client, as a direct write does | It would remove the commit, but `WRITE` has no field for a receipt, and the evidence would end with the host |
+| Let the confirmation before a write ignore entries that have only counters | It now waits until the slowest server has synced other writes' counters. The gain is not measured |
