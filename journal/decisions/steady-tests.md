@@ -59,4 +59,21 @@ Two expected failures had stopped reproducing. Neither bug was fixed: a faster h
 `TestOldDiskKeepsTheWritesInItsLayers` failed once, with two runs of CI on one machine. Its fixture pauses a unit to copy its disk. The leader's log shows that the unit left service
 after 1.2 s, and that the next snapshot was refused before it returned. The five tests that go on to use such a unit now wait for a healthy cluster. A pause of 1.6 s did not repeat the failure in three runs on a quieter machine.
 
-That pause did fail `TestRestorePrefersTheNewerOfTwoReplicas`, which copies a primary and so presumably caused a failover. It still needs a copy of under 1.2 s, and has never failed without that injected pause.
+That pause did fail two tests that copy one replica of a pair: the pair's epoch ended, and the next step killed the only replica in sync. They now wait for the pair
+after their next write, which completes only in the new epoch. With a pause of 1-2 s in each copy, each passed 24 of 24 runs.
+
+## Repeated runs
+
+The process tests were repeated at a load of 100-300, and also against a build whose daemons stop for up to 350 ms every few seconds, and delay some proposals, control calls and syncs by up to 150 ms.
+Load alone failed none of them. The pauses, and five runs of each small package, found these:
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestFlippedBitInATableLeavesItsBlockRepairable` | A [bug of the product](../bugs/unit/tag-with-one-bit-passes-for-hole.md), which about one random checksum key in 200 exposes | Fixed |
+| `TestDamagedSectorOfEachTableInTurnLosesNothing` | With a random key, one damaged entry in 65,536 has the 16-bit tag of the intact one, and so needs the mirror. This is inferred from one failure | The tests that damage those tables use a fixed key |
+| `TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation` | It took any held write for its own. The logs fit a write of the archive, after which it cut off the host before its request | `HeldDataPrefix` holds only the test's write. Three tests and two scripts use it |
+| `TestRevertedServerHealsBesideAnEmptyPrimary` | A new [bug of the product](../bugs/replication/report-of-abandoned-log-blocks-failover.md) | Fixed |
+
+`TestPairMatchesItsModel` and the scripts that revert a table still have random keys, so a tag can collide there. None has.
+`TestRepairRejectsAnOutdatedCopyWithTheSameCRC` failed once beside other load, when its package took 167 s instead of 25 s, and a replica was silent for 1.2 s.
+All of CI's test processes and compilers share one autogroup of the scheduler, while each daemon has its own. `go test -exec setsid` should lessen that starvation, and is untried.

@@ -1,6 +1,6 @@
 # The report of an abandoned log blocked every failover
 
-**Found by** repeated runs of `TestRevertedServerHealsBesideAnEmptyPrimary` with random pauses of each daemon. No release has the bug.
+**Found by** repeated runs of `TestRevertedServerHealsBesideAnEmptyPrimary` with random pauses of each daemon. It then failed 9 of 9 runs without them. No release has the bug.
 
 **Symptom.** After a revert, two servers adopted the log of the third. Half of the replicas had empty disks, and no secondary was promoted in 90 s, although all servers were up.
 
