@@ -73,6 +73,7 @@ Load alone failed none of them. The pauses, and five runs of each small package,
 | `TestDamagedSectorOfEachTableInTurnLosesNothing` | With a random key, one damaged entry in 65,536 has the 16-bit tag of the intact one, and so needs the mirror. This is inferred from one failure | The tests that damage those tables use a fixed key |
 | `TestExpiredClientRepeatsOnlyTheRemainderOfATornMutation` | It took any held write for its own. The logs fit a write of the archive, after which it cut off the host before its request | `HeldDataPrefix` holds only the test's write. Three tests and two scripts use it |
 | `TestRevertedServerHealsBesideAnEmptyPrimary` | A new [bug of the product](../bugs/replication/report-of-abandoned-log-blocks-failover.md) | Fixed |
+| `TestConversionMovesTheArchiveBeforeItReplacesAStore`, in a run of CI | A [bug of the product](../bugs/replication/released-unit-counts-as-stalled.md), by inference | Fixed |
 
 `TestPairMatchesItsModel` and the scripts that revert a table still have random keys, so a tag can collide there. None has.
 `TestRepairRejectsAnOutdatedCopyWithTheSameCRC` failed once beside other load, when its package took 167 s instead of 25 s, and a replica was silent for 1.2 s.

@@ -59,6 +59,18 @@ func (s *archiveStatus) getWaitDuration() time.Duration {
 
 func (s *archiveStatus) isStalled() bool { return s.getWaitDuration() > archiveStallTimeout }
 
+// updateWaitTime starts or ends the wait of a unit's writer. A unit that has released its areas
+// has no work, so it is passed over only if it had failed or stalled by then.
+func (s *archiveStatus) updateWaitTime(hasAreas, isMember bool, requestedIndex uint64) {
+	isPassedOver := (s.failure.Load() != nil || s.isStalled()) && s.getWaitDuration() <= archiveRetryInterval
+	switch {
+	case hasAreas && s.archived.getIndex() < requestedIndex:
+		s.waitTime.CompareAndSwap(nil, new(time.Now()))
+	case hasAreas && isMember, !hasAreas && !isPassedOver:
+		s.waitTime.Store(nil)
+	}
+}
+
 // lacksSpace reports whether the writer waits for space in the unit, or on the disk under it.
 func (s *archiveStatus) lacksSpace() bool {
 	failure := s.failure.Load()
@@ -147,12 +159,7 @@ func (m *Manager) listArchiveCandidates() (candidates []archiveCandidate) {
 			continue
 		}
 		status := &l.archiveStatus
-		switch hasAreas := unit.Archive.HasAreas(); {
-		case hasAreas && status.archived.getIndex() < m.archive.requested.getIndex():
-			status.waitTime.CompareAndSwap(nil, new(time.Now()))
-		case hasAreas && unit.Archive.IsMember, !hasAreas && status.getWaitDuration() > archiveRetryInterval:
-			status.waitTime.Store(nil)
-		}
+		status.updateWaitTime(unit.Archive.HasAreas(), unit.Archive.IsMember, m.archive.requested.getIndex())
 		candidates = append(candidates, archiveCandidate{unit, status, l.dataSession.Load() != nil, status.isStalled(), m.listFailureDomains(unit)})
 	}
 	return candidates

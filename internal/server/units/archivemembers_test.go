@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
@@ -59,5 +61,23 @@ func TestLabelSparesTheSlotsThatAClosedReuseLogNeeds(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestReleasedUnitIsPassedOverOnlyIfItHadStalled(t *testing.T) {
+	for holdDuration, isStalled := range map[time.Duration]bool{archiveStallTimeout / 2: false, 2 * archiveStallTimeout: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var status archiveStatus
+			status.updateWaitTime(true, false, 1)
+			time.Sleep(holdDuration)
+			status.updateWaitTime(false, false, 1)
+			if time.Sleep(archiveStallTimeout); status.isStalled() != isStalled {
+				t.Errorf("after %v with areas, isStalled is %t", holdDuration, !isStalled)
+			}
+			time.Sleep(archiveRetryInterval)
+			if status.updateWaitTime(false, false, 1); status.isStalled() {
+				t.Errorf("after %v with areas, the unit is passed over for longer than %v", holdDuration, archiveRetryInterval)
+			}
+		})
 	}
 }
