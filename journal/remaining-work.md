@@ -8,13 +8,9 @@ Open bugs are in the [known issues](../README.md#known-issues). This file has wh
 
 Pass `-count=1` to `go test` after a change of these variables.
 
-## Proposed fixes of open bugs
+## Losses without an attempt
 
-None of these is built.
-
-| Bug | Proposal |
-|---|---|
-
+A revert that loses a replica's removal, and an old disk from before a change of `cluster.secret`, have had no attempt at a fix.
 The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.
 
 ## Suspected bugs
