@@ -57,12 +57,25 @@ wrote nothing for 3 s behind a sweep of the prefill's 40,000 first writes. A rel
 
 ## Results
 
-| Sync p50; p99; longest, in ms | Before | Now |
-|---|---|---|
-| `curlew-unit-wide` at 55,000/s | 11.7; 3,456; 3,899 | 2.3; 50; 397. With 0.9 stolen cores: 15.5; 3,255; 4,268 |
-| `curlew-unit` at 94,000/s, 10 s after 8 s, alternating | 2.7; 7.4; 30, and 2.7; 6.3; 19 | 2.5; 6.6; 27. With 1.2 stolen cores: 6.4; 763; 1,031 |
+Each run has 10 s of warm-up. *Steal* is the mean number of cores that the hypervisor took. The builds did not alternate here, and the old one has [three more runs](ring-speed.md#the-gate-again), with a p99 of 1.2-3.1 s.
 
-The wide case still misses its target of 10 ms, with no sync over 100 ms.
+| `curlew-unit-wide` at 55,000/s | Measured, s | Steal | Sync p50, ms | p99 | Longest |
+|---|--:|--:|--:|--:|--:|
+| Before | 14 | 0 | 11.7 | 3,456 | 3,899 |
+| Without the limit on a sweep's pages | 16; 16 | 2.5; 8.5 | 5.4; 1,493 | 1,141; 16,643 | 1,659; 22,606 |
+| With it | 20; 20 | 0.9; 0.1 | 15.5; 2.3 | 3,255; 50 | 4,268; 397 |
+| And with steps that are bounded by the disk's rate, on another VM | 26; 26 | 0.8; 0 | 2.9; 2.3 | 13; **8.2** | 64; **34** |
+
+**The target of 10 ms, with no sync over 100 ms, is met in one of the last four runs.** In the two of the third row, the log kept moving, so no writer waited for long. In the worse one, commits were under half as frequent, and so slower.
+That points to the disk or its host, but the disk's service times were traced only for the last row. There a request of the log took 0.1-0.3 ms on average and at most 16 in the measured period, and a probe of the two logs alone was at most 3 ms late.
+
+| `curlew-unit` at 94,000/s, 10 s after 8 s, alternating | Sync p99, ms |
+|---|---|
+| Before | 7.4; 6.3; 5.6 |
+| Now | 6.6; 763 with 1.2 stolen cores; 6.6; 18 |
+
+What is left is the survivors: each costs two pages of the table and about 1.4 of the directory, although nearly all are then appended again. Appending them before the sweep would save that.
+It needs the sweep to read the log, or destaging to fall back to a sweep when it cannot append, and was not built. Where the working set exceeds the log, nothing is skipped, and the only gain is one write of a page in each pass instead of two. That was not measured.
 
 ## An import need not be written twice, but that is not why it is slow
 
