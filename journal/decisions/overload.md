@@ -42,6 +42,9 @@ Offered twice that for 10 s, it saved 157,000 and 172,000, with no replay, fence
 On a busy machine, 96 hosts of 0.4.0 saved the script's burst in 40 s on upgraded `log` units, with no replay. Three leader failures during a burst caused no new epoch.
 A primary that was paused during one was replaced as usual, and each host replayed once.
 
+**Cost.** 48 hosts that write 1 MiB at depth 4 to a pair on that disk, for 6 s, in alternating runs, saved 1,272, 1,277 and 1,208 MiB/s before, and 1,237, 1,215 and 1,167 after: 3-5% less.
+The p99 of a write fell from 285-294 ms to 214-233 ms, and its median rose from 8-10 ms to 34-37 ms. Admission and the ring's step limit were not timed apart.
+
 ## What remains
 
 - **The burst still takes the ring 2.7 times the disk's time for its bytes.** That, and the replays, is why the script saved so few bursts in 120 s. The log of an import stops at 256 MiB on a small file system,

@@ -10,7 +10,7 @@ A model tester found it in 0.4.0.
 
 **Fix.** The target sends keepalives on a session, or in a login, that waits for the unit. At most 16 large batches are in the store, so a drain is short ([decision](../../decisions/overload.md)).
 
-**Cost.** A unit wakes five more times a second. A host of 0.4.0 still gives a login only 1.2 s.
+**Cost.** Large writes from 48 hosts are 3-5% slower. A unit wakes five more times a second. A host of 0.4.0 still gives a login only 1.2 s.
 
 **Test.** `TestCommandAndLoginOutlastABusyDevice`, `TestPartitionOfABusyDeviceIsNoticedWithinTheSilenceTimeout`, `TestLargeWriteThatAwaitsAdmissionDelaysNoFenceOrLogin`,
 and the script `write_burst_from_many_hosts_causes_replay_storm`, which now counts replays too.
