@@ -180,3 +180,7 @@ Each of those images has 1.3% of all syncs, so the backlog of any one is the p99
 One image on the best pair saved 9,700, 11,300 and 11,600 writes/s, at 78-81 per flush. The probe with 12 requests in flight saved 14,300.
 Sending held writes at 32 KiB instead of 256 KiB overlaps them with the previous flush. It won 9 of 11 alternating runs, by 13,800 to 11,300 at the median, but always ran second while steal fell.
 The three quietest runs had 14,600, 14,100 and 13,400 against 13,300, 13,500 and 14,200. That gain is not shown, and it costs socket writes, so it was not kept.
+
+### Full size
+
+**The size.** A pair of ordinary machines does not saturate at 20,000/s, so 1.5 M needs 70 pairs, and as many machines for the hosts. A seventh more are started, so that the worst can be left out.
