@@ -96,7 +96,7 @@ Logins and keys on demand are on ([decision](decisions/ten-times.md)).
 
 ## Separate machines
 
-[time-breakdown](time-breakdown.md) has three tables at full size. `bench` cannot kill or pause a running agent, so the three failure presets ran there with the Go client, and it has no `uninvolved_sync` for a fault from outside.
+[time-breakdown](time-breakdown.md) has four tables at full size. `bench` cannot kill or pause a running agent, so the three failure presets ran there with the Go client, and it has no `uninvolved_sync` for a fault from outside.
 Every host gets its own agent only if the counts of machines and of their agents have no common factor, because `bench` assigns both by the host's index modulo their count.
 
 ## Limits, sector size and usage

@@ -183,4 +183,50 @@ The three quietest runs had 14,600, 14,100 and 13,400 against 13,300, 13,500 and
 
 ### Full size
 
-**The size.** A pair of ordinary machines does not saturate at 20,000/s, so 1.5 M needs 70 pairs, and as many machines for the hosts. A seventh more are started, so that the worst can be left out.
+**The size.** Most pairs do not saturate at 20,000/s, so 1.5 M needs 70 pairs, and as many machines for the hosts. A sixth more are started, so that the worst can be left out.
+
+Commit 457d3d0c, on 256 machines of 4 cores. A first probe ranked them by steal, and the worst 38 were left out. That left 70 pairs, 74 machines with three hosts each, the servers and a free slot. Each figure is one run.
+No run had a violation or an error. The probe saved 3,008,000/s in a closed loop, with pairs from 14,000 to 56,000.
+
+| The unchanged preset | Took | Limit | Hosts finished: half, 90%, last | Why the last were last |
+|---|---|---|---|---|
+| Create | 1.9 s | 0.2 s | | Not traced |
+| Prefill | 12.1 s | 1.4 s, at the probe's 12.3 GB/s | 11.8, 11.9, 12.1 s | No tail. It took as long on 48 pairs, so the units do not set its pace |
+| **The job** | **23.5 s, at 1,275,000/s** | **20 s, as offered; 10 s at the probe's rate** | **20, 27, 86 s**, computed | More work: the last 22 hosts were offered 8,000-33,000/s, and the median one 5,000 |
+| Sync and close | 2.7 s | 0.2 s | 2.7, 2.7, 2.7 s | No tail |
+| Read back | 8.3 s | 1.4 s | 7.9, 8.1, 8.3 s | No tail |
+
+| Share of processor time in the job | fencefs and generator | Tunnel | Kernel and sampler | Stolen | Idle, with disk I/O pending | Idle | Disk busy | Sends, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Primaries | 15% | 12% | 19% | 8% | 11% | 35% | 37% | 77 |
+| Secondaries | 11% | 7% | 13% | 9% | 11% | 48% | 32% | 0 |
+| Hosts | 22% | 7% | 5% | 9% | 0% | 57% | 0% | 72 |
+| Servers | 13% | 5% | 7% | 1% | 5% | 70% | 17% | 2 |
+| The probe's primaries at 1.5 M | 13% | 14% | 20% | 8% | 8% | 37% | 31% | 90 |
+
+The hot images' hosts waited for their queue slots, as computed above. The later runs therefore have the third table's *changed* workload, `queue_depth_per_host=512` and `max_image_ops_per_s=5000`. That gain is the benchmark's.
+
+| 1.5 M offered | Pairs | Seconds | Saved/s | Sync p50; p99 | Hosts' p99: half, 90% |
+|---|--:|--:|--:|---|---|
+| The probe | 70 | 60 | 1,477,000 | 8.8 ms; 3.6 s | |
+| The preset | 70 | 20 | 1,275,000 | 13 ms; 17 s | 0.16 s, 12 s |
+| Changed, with a primary's power lost for 10 s, and later both of a pair's for 5 s | 70 | 300 | 1,492,000 | 13 ms; 18 s | 0.60 s, 16 s |
+| Changed, with the Go client and the three failures | 70 | 100 | 1,458,000 | 10 ms; 10 s | 0.29 s, 1.1 s |
+| The probe, without the slowest pairs and three host machines | 63 | 100 | 1,434,000 | 8.9 ms; 7.7 s | |
+| Changed, on those, with a primary's power lost for 10 s | 63 | 300 | 1,493,000 | 13 ms; 12 s | 0.49 s, 7.5 s |
+
+The probe lacks the load machines that had not ended 15-50 s after its period: one of 74, and then three of 71. That lowers its rate, and probably its p99.
+
+- **One slow pair in 70 suffices for the p99.** On the worst, the probe had saved only 14,000/s in its closed loop. In the long run it flushed in 213 ms, the next in 44 ms, and the median one in 6.5 ms. It had over 1% of the syncs.
+  The probe's p99 was 29 ms on its best pair, 84 ms on the median one, and over 1 s on nine.
+- **Power losses.** The secondary was the primary about 1 s after the fault was ordered, and the replica was in sync 7 s after its start. The pair that lost both replicas served again 1 s after its start. `fencefs check` passed afterwards.
+- **The three failures.** The 876 takeovers took 3.4 s at the median and 4.3 s at most, against a target of 3 s. The 408 handoffs took 222 ms, and 336 ms at p99, against 100 ms. Neither was traced.
+  Uninvolved hosts had a p99 of 3.5 s. No unit's queue was stalled during the pause, and `bench` can fail only its own hosts, so this run has no agents.
+- **Leaving the slow pairs out did not help,** because others became slow. The worst three then flushed in 45-111 ms, against a median of 5.6. Their primaries lost at most 7% to the hypervisor, but retransmitted 87-236 segments a second, against 2.
+
+So the changed workload holds 99.5% of 1.5 M for five minutes, with 1.4-1.5 times the probe's median. Its p99 was 5.0 and 1.6 times that of a shorter probe. That does not meet the target of three times the p99: both are backlogs, which differ from minute to minute.
+What stands in the way:
+
+1. **The links and the hypervisor.** With 70 pairs, some are always below their share, and the probe does not stay under 20 ms on any. The question needs machines of their own and a real network.
+2. **The preset's queue depth,** at 96 writes per flush for an image. No change of the product makes a flush on these links much shorter than 4.8 ms.
+3. **An image stays on its slow pair.** Only moving or spreading it would beat the probe. [Moves by load](decisions/load-balancing.md) gained nothing on such machines.
