@@ -1,11 +1,14 @@
 package ring
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/fencefs/fencefs/internal/require"
 )
 
 const runBlockCount = 64
@@ -106,5 +109,58 @@ func TestPowerLossWhileGapsAreFilledLosesNothingEvenWithBothTablesDestroyed(t *t
 			crashed.disk.damageBlock(name, 0, zeroBytes)
 		}
 		s.reopen(crashed.disk.KillProcess()).verifyPrefix(crashed.savedCount)
+	}
+}
+
+// cutPowerBeforeHomeSync overwrites two blocks that a round has removed from the index, and drops their home writes.
+func cutPowerBeforeHomeSync(t *testing.T) *simulatedStore {
+	s := sweepRun(t)
+	require.NoError(t, s.writeCheckpoint(nil))
+	var crashed *SimulatedDisk
+	s.disk.callBeforeSync(func(fileName string) {
+		if fileName == homeFileName {
+			appendError := s.tryAppend(ChangeWrite, 0, 2) // The parity would correct one block.
+			_, syncError := Sync(s.engine)
+			if err := errors.Join(appendError, syncError); err != nil {
+				t.Error(err)
+			}
+			crashed = s.disk.applyCrash(dropBlock)
+		}
+	})
+	s.destageSwept()
+	return s.reopen(crashed)
+}
+
+func TestTableIsRebuiltAfterAPowerLossBeforeTheHomeSync(t *testing.T) {
+	t.Parallel()
+	for name, advanceTail := range map[string]func(s *simulatedStore){
+		"unswept successor": (*simulatedStore).destageSwept,
+		"skipped successor": func(s *simulatedStore) {
+			s.saveNextSegment()
+			s.saveChange(ChangeWrite, 0, 2)
+			s.sweepPartially()
+			s.destageSwept()
+		},
+		"successor in an unfinished sweep": func(s *simulatedStore) {
+			require.NoError(s.t, s.beginSweep(false))
+			s.destageSwept()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := cutPowerBeforeHomeSync(t)
+			advanceTail(s)
+			s.damagePages(tableFileNames[:], zeroBytes)
+			s.reopen(s.disk.applyCrash(dropBlock)).verifyPrefix(int64(len(s.history)))
+		})
+	}
+}
+
+// The writes of a round complete in any order.
+func TestRoundAfterAPowerLossWritesEachBlockOnce(t *testing.T) {
+	t.Parallel()
+	s := cutPowerBeforeHomeSync(t)
+	s.sweepDurable()
+	if actual, expected := s.listHomeWrites(), [][2]int64{{0, 2}, {2, runBlockCount - 2}}; !slices.Equal(actual, expected) {
+		t.Errorf("the writes are %v, expected %v", actual, expected)
 	}
 }

@@ -51,6 +51,8 @@ type entry struct {
 	// isSwept says that a sweep has taken this change, and for a ChangeDeallocate that this sweep has ended.
 	// It stays false if the change is skipped. It is not stored. Once its record is appended, only the sweep changes it.
 	isSwept bool
+	// isOnlyChecksumSource is set by Open on a write that the table has, and whose checksum the successor lacks (rule 5c).
+	isOnlyChecksumSource bool
 }
 
 // firstWriteFlag marks a change that fills a hole, and so has a claim on the reserve.

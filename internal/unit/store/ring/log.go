@@ -183,7 +183,8 @@ func (l segmentList) canSkipSweep(p, horizon position) bool {
 }
 
 // needsDestaging reports false if the change at p has a successor that no crash can lose (rule 5b). Until a sweep has
-// applied that successor, a rebuild of the table needs this change's checksum, which a deallocation does not keep (rule 5c).
+// applied that successor, a rebuild of the table needs this change's checksum, which a deallocation does not keep,
+// and neither does the successor of an isOnlyChecksumSource (rule 5c).
 func (l *logState) needsDestaging(p position, change *entry) bool {
 	durable := l.durable
 	if !hasRule(ruleSkipOnlyForDurable) {
@@ -192,9 +193,24 @@ func (l *logState) needsDestaging(p position, change *entry) bool {
 	if !change.isSuperseded(p, durable) {
 		return true
 	}
+	if change.isOnlyChecksumSource {
+		return !l.isReplacedInTable(p, change)
+	}
 	if change.isSuperseded(p, l.swept) {
 		return false
 	}
 	successor := l.segments.getSuccessor(p, change)
 	return successor.kind() == ChangeDeallocate && !successor.isSwept
+}
+
+// isReplacedInTable reports whether the table has a later change of the block that is before the cursor swept.
+// If not, the sweep has skipped all of those, so no round writes one of them home together with the change at p.
+func (l *logState) isReplacedInTable(p position, change *entry) bool {
+	for change.isSuperseded(p, l.swept) {
+		p, change = p+position(change.successorDistance), l.segments.getSuccessor(p, change)
+		if change.isSwept || change.isOnlyChecksumSource {
+			return true
+		}
+	}
+	return false
 }

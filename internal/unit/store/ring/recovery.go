@@ -265,7 +265,25 @@ func (e *engine) replayLog() (err error) {
 			e.chargeChange(logged)
 		}
 	}
+	for p, logged := range log.segments.listChanges(log.tail, log.head) {
+		logged.isOnlyChecksumSource = e.isOnlyChecksumSource(p, logged)
+	}
 	return nil
+}
+
+// isOnlyChecksumSource reports whether the table has the write at p, although its successor refers a rebuild to the home block.
+// That successor was appended after destaging had removed the write from the index, and a power loss may have dropped the home write.
+func (e *engine) isOnlyChecksumSource(p position, change *entry) bool {
+	if change.kind() != ChangeWrite || change.successorDistance == 0 {
+		return false
+	}
+	successor, block := e.log.segments.getSuccessor(p, change), change.block()
+	if successor.kind() == ChangeDeallocate || successor.previousChecksum != 0 || successor.isSwept {
+		return false
+	}
+	record := e.home.getShard(block).getRecord(block.region())
+	isInRecord := p < record.position && !change.isSuperseded(p, record.position) // isSwept ignores the record of an interrupted sweep.
+	return (change.isSwept || isInRecord) && record.allocated.hasBlock(block.indexInRegion())
 }
 
 // forgetHistory prepares the first checkpoint of a store that has lost changes. It has no flush counter and no annotation,
