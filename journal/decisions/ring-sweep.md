@@ -71,8 +71,13 @@ That points to the disk or its host, but the disk's service times were traced on
 
 | `curlew-unit` at 94,000/s, 10 s after 8 s, alternating | Sync p99, ms |
 |---|---|
-| Before | 7.4; 6.3; 5.6 |
+| Before, on two VMs | 7.4; 6.3; 5.6 |
 | Now | 6.6; 763 with 1.2 stolen cores; 6.6; 18 |
+| Now, on a third VM, where it ran first | 8.5; 8.3; 8.1; 9.2 |
+| Before | 7.3; 6.9; 6.5; 25 |
+
+**So the dense case has about 1 ms more at its p99:** the medians without the run with steal are 8.3 and 6.9 ms. The cause is not known. The suspects are the shorter window, and the more frequent scans and checkpoints.
+We widened the window by the number of a sweep's changes. Its one run without much steal had 8.2 ms. The other five runs of both builds had 1.5-6.6 stolen cores and a p99 of 0.2-4.5 s, so that change was dropped.
 
 What is left is the survivors: each costs two pages of the table and about 1.4 of the directory, although nearly all are then appended again. Appending them before the sweep would save that.
 It needs the sweep to read the log, or destaging to fall back to a sweep when it cannot append, and was not built. Where the working set exceeds the log, nothing is skipped, and the only gain is one write of a page in each pass instead of two. That was not measured.
