@@ -127,9 +127,13 @@ func (c *connection) getGuardProgress() guardProgress {
 	return progress
 }
 
-// checkOtherNodes fails if a job of the same QEMU could have sent modifications with the given risk.
+// checkOtherNodes fails if a job of the same QEMU could have sent requests.
 // A job erases before it uses its source, which may thus be disconnected, but copies only what it has read.
-func (g *mirrorGuard) checkOtherNodes(risk blockjob.Risk) error {
+// An unidentified node is usually this connection's own, so beside it only a certain erasure fails.
+func (g *mirrorGuard) checkOtherNodes(inspector blockjob.Inspector, requests []*block.Request, risk blockjob.Risk) error {
+	if g.mayContinueJob {
+		risk = inspector.ClassifyResumed(requests)
+	}
 	if risk < blockjob.RiskCopy || risk == blockjob.RiskCopy && g.isFirstNode {
 		return nil
 	}
@@ -139,8 +143,10 @@ func (g *mirrorGuard) checkOtherNodes(risk blockjob.Risk) error {
 			return nil
 		case others.state == nodePresent:
 			return errSecondConnection
-		case others.state == nodeUnidentified:
+		case others.state == nodeUnidentified && (g.mayContinueJob || slices.ContainsFunc(requests, inspector.ErasesFirstData)):
 			return errUnidentifiedNode
+		case others.state == nodeUnidentified:
+			return nil
 		}
 		wait.Sleep(g.ctx, sourcePollInterval)
 	}
@@ -197,7 +203,7 @@ func (g *mirrorGuard) inspectHeldRequests() {
 		inspector := blockjob.NewInspector(g.readImage)
 		risk := inspector.Classify(inspected)
 		if refusal = g.checkSources(risk, inspector.IsQCOW2()); refusal == nil {
-			refusal = g.checkOtherNodes(risk)
+			refusal = g.checkOtherNodes(inspector, inspected, risk)
 		}
 		passedCount += int64(len(inspected))
 		isPassed = passedCount >= int64(inspector.GetWindowSize())

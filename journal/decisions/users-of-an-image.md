@@ -50,6 +50,7 @@ Model testers broke that in five ways, each of which erased an image. Nothing in
 
 **What remains.** The 20 s are a bound on QEMU's retries, so a QEMU that is stopped for that long between two attempts, and then starts a job before its next one, passes.
 An unidentified node is forgotten once a connection has written as no job does, which bounds the refusals after an upgrade.
+It is usually the connection's own, so only a provable erasure fails beside it: refusing every possible one [failed ordinary qcow2 guests](../bugs/agent/upgrade-fails-ordinary-qcow2-modifications.md).
 Closing a second node while the disk is retrying still ends the attachment, for the 16 s until that disk opens the image again.
 
 ## A socket that has another image

@@ -25,6 +25,9 @@ const (
 	qcow2L1SizeOffset      = 36
 	qcow2MaxL1Size         = 32 << 20
 	qcow2L1OffsetOffset    = 40
+	qcow2ExtendedL2Offset  = 79 // The last byte of the incompatible features.
+	qcow2ExtendedL2Flag    = 1 << 4
+	qcow2VersionOffset     = 4
 	qcow2EntrySize         = 8
 	qcow2OffsetMask        = 0x00ff_ffff_ffff_fe00
 	qcow2ZeroFlag          = 1
@@ -77,8 +80,11 @@ func HasQCOW2Header(read ReadFunc) bool { return string(read(0, int64(len(qcow2M
 type Inspector struct {
 	read        ReadFunc
 	clusterSize int64 // Zero for a raw image.
+	isExtended  bool  // Each L2 entry is followed by a bitmap of subclusters.
 	// dataOffset is that of the guest's first data. It is noOffset if the start of a qcow2 disk has none, so a job may erase any data first.
 	dataOffset int64
+	// dataEntryOffset is that of the L2 entry of dataOffset, or zero.
+	dataEntryOffset int64
 	// A job's first change of an L2 entry lies within guardedSize bytes from one of tableOffsets.
 	tableOffsets []int64
 	guardedSize  int64
@@ -98,6 +104,7 @@ func NewInspector(read ReadFunc) Inspector {
 	}
 	clusterBits := min(max(binary.BigEndian.Uint32(header[qcow2ClusterBitsOffset:]), qcow2MinClusterBits), qcow2MaxClusterBits)
 	i.clusterSize, i.guardedSize, i.dataOffset = 1<<clusterBits, 1<<clusterBits, noOffset
+	i.isExtended = binary.BigEndian.Uint32(header[qcow2VersionOffset:]) >= 3 && header[qcow2ExtendedL2Offset]&qcow2ExtendedL2Flag != 0
 	l1Size := min(int64(binary.BigEndian.Uint32(header[qcow2L1SizeOffset:]))*qcow2EntrySize, qcow2MaxL1Size)
 	for entry := range slices.Chunk(read(decodeOffset(header[qcow2L1OffsetOffset:]), l1Size), qcow2EntrySize) {
 		i.tableOffsets = append(i.tableOffsets, decodeOffset(entry))
@@ -107,7 +114,8 @@ func NewInspector(read ReadFunc) Inspector {
 	}
 	table := read(i.tableOffsets[0], min(i.clusterSize, qcow2TablePrefixSize))
 	for offset := 0; offset < len(table) && i.dataOffset == noOffset; offset += qcow2EntrySize {
-		if entry := binary.BigEndian.Uint64(table[offset:]); isDataEntry(entry) {
+		if entry := binary.BigEndian.Uint64(table[offset:]); isDataEntry(entry) && !i.isBitmapOffset(int64(offset)) {
+			i.dataEntryOffset = i.tableOffsets[0] + int64(offset)
 			i.tableOffsets, i.guardedSize, i.dataOffset = i.tableOffsets[:1], int64(offset)+2*qcow2EntrySize, int64(entry&qcow2OffsetMask)
 			if isCompressedEntry(entry) { // The clusterBits-8 bits below the flag are a length.
 				i.dataOffset = int64(entry & (1<<(qcow2CompressedBit-(clusterBits-8)) - 1))
@@ -123,6 +131,11 @@ func isCompressedEntry(entry uint64) bool { return entry&(1<<qcow2CompressedBit)
 
 func isDataEntry(entry uint64) bool {
 	return entry != qcow2ZeroBitmap && (isCompressedEntry(entry) || entry&qcow2OffsetMask != 0 && entry&qcow2ZeroFlag == 0)
+}
+
+// isBitmapOffset reports whether the word at offset, in an L2 table, is the second half of an extended entry.
+func (i Inspector) isBitmapOffset(offset int64) bool {
+	return i.isExtended && offset%(2*qcow2EntrySize) != 0
 }
 
 // IsQCOW2 reports whether the image begins with a qcow2 header.
@@ -144,8 +157,41 @@ func (i Inspector) Classify(requests []*block.Request) (risk Risk) {
 	return risk
 }
 
+// ClassifyResumed is Classify for a job that may have begun on an earlier connection. Any of its zeroings can then arrive first.
+// Those of qcow2 do not count, because that driver zeroes new clusters for ordinary writes.
+func (i Inspector) ClassifyResumed(requests []*block.Request) Risk {
+	isChunkZeroing := func(request *block.Request) bool {
+		return request.Operation == block.WriteZeroes && request.Length >= chunkSize
+	}
+	if !i.IsQCOW2() && slices.ContainsFunc(requests, isChunkZeroing) {
+		return RiskErasure
+	}
+	return i.Classify(requests)
+}
+
+// ErasesFirstData reports whether a request with RiskErasure provably erases the data at dataOffset, which no write of a guest does.
+func (i Inspector) ErasesFirstData(request *block.Request) bool {
+	switch request.Operation {
+	case block.Discard:
+		return i.IsQCOW2() && i.coversData(request)
+	case block.WriteZeroes: // A write to a new subcluster zeroes it first, but never the header.
+		return request.Offset == 0 && i.coversData(request)
+	case block.Write:
+		entrySize := int64(qcow2EntrySize)
+		if i.isExtended {
+			entrySize *= 2
+		}
+		return i.dataEntryOffset != 0 && i.isRangeCleared(request, i.dataEntryOffset, i.dataEntryOffset+entrySize)
+	}
+	return false
+}
+
+func (i Inspector) coversData(request *block.Request) bool {
+	return request.Offset <= i.dataOffset && i.dataOffset < request.Offset+request.Length
+}
+
 func (i Inspector) classifyRequest(request *block.Request) Risk {
-	coversData := request.Offset <= i.dataOffset && i.dataOffset < request.Offset+request.Length
+	coversData := i.coversData(request)
 	isFirstPayload := i.payloadOffset != 0 && request.Length == maxCopySize && uint64(request.Offset-i.payloadOffset) < maxCopyCount*maxCopySize
 	switch operation := request.Operation; {
 	case operation == block.Discard && i.IsQCOW2() && (coversData || i.dataOffset == noOffset), // Only qcow2 turns a job's zeroings into discards.
@@ -162,17 +208,28 @@ func (i Inspector) classifyRequest(request *block.Request) Risk {
 
 // isEntryCleared reports whether a write changes a guarded L2 entry into one without data.
 func (i Inspector) isEntryCleared(request *block.Request) bool {
-	for _, tableOffset := range i.tableOffsets {
-		length := min(request.Length, tableOffset+i.guardedSize-request.Offset)
-		if tableOffset == 0 || request.Offset < tableOffset || length <= 0 {
-			continue
+	return slices.ContainsFunc(i.tableOffsets, func(tableOffset int64) bool {
+		return tableOffset != 0 && request.Offset >= tableOffset && i.isRangeCleared(request, tableOffset, tableOffset+i.guardedSize)
+	})
+}
+
+// isRangeCleared reports whether a write changes an L2 entry in [start, end) into one without data.
+func (i Inspector) isRangeCleared(request *block.Request, start, end int64) bool {
+	start, end = max(start, request.Offset), min(end, request.Offset+request.Length)
+	if start >= end {
+		return false
+	}
+	written, stored := make([]byte, end-request.Offset), i.read(start, end-start)
+	block.GatherBuffers(written, request.Buffers)
+	written = written[start-request.Offset:]
+	for offset := 0; offset+qcow2EntrySize <= len(stored); offset += qcow2EntrySize {
+		word := binary.BigEndian.Uint64(written[offset:])
+		isCleared := !isDataEntry(word)
+		if i.isBitmapOffset(start + int64(offset)) { // A job zeroes whole clusters.
+			isCleared = word == qcow2ZeroBitmap
 		}
-		written, stored := make([]byte, length), i.read(request.Offset, length)
-		block.GatherBuffers(written, request.Buffers)
-		for offset := 0; offset+qcow2EntrySize <= len(stored); offset += qcow2EntrySize {
-			if entry := binary.BigEndian.Uint64(written[offset:]); entry != binary.BigEndian.Uint64(stored[offset:]) && !isDataEntry(entry) {
-				return true
-			}
+		if isCleared && word != binary.BigEndian.Uint64(stored[offset:]) {
+			return true
 		}
 	}
 	return false

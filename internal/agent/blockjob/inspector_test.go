@@ -58,3 +58,62 @@ func TestRequestsOfAGuestAreNeitherRefusedNorDelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnErasureOfTheFirstDataIsCertain(t *testing.T) {
+	const clusterBits, clusterSize = 16, 1 << 16
+	const l1Offset, tableOffset, dataOffset, nextOffset = clusterSize, 2 * clusterSize, 3 * clusterSize, 4 * clusterSize
+	encodeTable := func(words ...uint64) []byte {
+		table := make([]byte, clusterSize)
+		for index, word := range words {
+			binary.BigEndian.PutUint64(table[index*qcow2EntrySize:], word)
+		}
+		return table
+	}
+	createImage := func(features byte, words ...uint64) []byte {
+		image := make([]byte, 8*clusterSize)
+		copy(image, qcow2Magic)
+		binary.BigEndian.PutUint32(image[qcow2VersionOffset:], 3)
+		binary.BigEndian.PutUint32(image[qcow2ClusterBitsOffset:], clusterBits)
+		binary.BigEndian.PutUint32(image[qcow2L1SizeOffset:], 1)
+		binary.BigEndian.PutUint64(image[qcow2L1OffsetOffset:], l1Offset)
+		binary.BigEndian.PutUint64(image[l1Offset:], tableOffset)
+		image[qcow2ExtendedL2Offset] = features
+		copy(image[tableOffset:], encodeTable(words...))
+		return image
+	}
+	newRequest := func(operation block.Operation, offset int64) *block.Request {
+		return &block.Request{Operation: operation, Offset: offset, Length: clusterSize}
+	}
+	standard, extended := createImage(0, dataOffset, nextOffset), createImage(qcow2ExtendedL2Flag, dataOffset, 0b1100)
+	for _, test := range []struct {
+		name         string
+		image        []byte
+		request      *block.Request
+		expectedRisk Risk
+		isCertain    bool
+	}{
+		{"write to a new subcluster", extended, newWrite(tableOffset, encodeTable(dataOffset, 0b1111)), RiskChunk, false},
+		{"zeroing of a new subcluster", extended, &block.Request{Operation: block.WriteZeroes, Offset: dataOffset, Length: 2048}, RiskErasure, false},
+		{"zeroing of all subclusters", extended, newWrite(tableOffset, encodeTable(dataOffset, qcow2ZeroBitmap)), RiskErasure, true},
+		{"discard without first data", createImage(0), newRequest(block.Discard, nextOffset), RiskErasure, false},
+		{"clearing of the second entry", standard, newWrite(tableOffset, encodeTable(dataOffset, qcow2ZeroFlag)), RiskErasure, false},
+		{"clearing of the first entry", standard, newWrite(tableOffset, encodeTable(qcow2ZeroFlag, nextOffset)), RiskErasure, true},
+		{"discard of the first data", standard, newRequest(block.Discard, dataOffset), RiskErasure, true},
+		{"zeroing of the start of a raw disk", make([]byte, clusterSize), newRequest(block.WriteZeroes, 0), RiskErasure, true},
+	} {
+		inspector := inspectImage(test.image)
+		if risk, isCertain := inspector.Classify([]*block.Request{test.request}), inspector.ErasesFirstData(test.request); risk != test.expectedRisk || isCertain != test.isCertain {
+			t.Errorf("%s has risk %d and isCertain %t, expected %d and %t", test.name, risk, isCertain, test.expectedRisk, test.isCertain)
+		}
+	}
+}
+
+func TestAnyZeroingOfAResumedJobIsAnErasure(t *testing.T) {
+	inspector := inspectImage(make([]byte, chunkSize))
+	zeroing := &block.Request{Operation: block.WriteZeroes, Offset: 2 << 30, Length: 1 << 30}
+	for request, expected := range map[*block.Request]Risk{zeroing: RiskErasure, newWrite(chunkSize, make([]byte, chunkSize)): RiskChunk} {
+		if risk := inspector.ClassifyResumed([]*block.Request{request}); risk != expected {
+			t.Errorf("the request at offset %d has risk %d, expected %d", request.Offset, risk, expected)
+		}
+	}
+}
