@@ -53,6 +53,8 @@ type mirrorGuard struct {
 	mutex sync.Mutex
 	state atomic.Int32 // A guardState. It changes under mutex.
 	held  []*block.Request
+	// hasLoadedHeader means that the node has opened a qcow2 image on this connection, which a reconnection does not.
+	hasLoadedHeader atomic.Bool
 
 	// Changed only by inspectHeldRequests.
 	watch       watchRecord
@@ -129,7 +131,7 @@ func (c *connection) getGuardProgress() guardProgress {
 
 // checkOtherNodes fails if a job of the same QEMU could have sent requests.
 // A job erases before it uses its source, which may thus be disconnected, but copies only what it has read.
-// An unidentified node is usually this connection's own, so beside it only a certain erasure fails.
+// An unidentified node is usually this connection's own, so beside it only a certain erasure fails, unless this node is new.
 func (g *mirrorGuard) checkOtherNodes(inspector blockjob.Inspector, requests []*block.Request, risk blockjob.Risk) error {
 	if g.mayContinueJob {
 		risk = inspector.ClassifyResumed(requests)
@@ -137,13 +139,14 @@ func (g *mirrorGuard) checkOtherNodes(inspector blockjob.Inspector, requests []*
 	if risk < blockjob.RiskCopy || risk == blockjob.RiskCopy && g.isFirstNode {
 		return nil
 	}
+	isErasure := slices.ContainsFunc(requests, inspector.ErasesFirstData) || g.hasLoadedHeader.Load() && slices.ContainsFunc(requests, inspector.UnmapsData)
 	for g.ctx.Err() == nil && g.connection.canReceiveReplies() {
 		switch others, isConnected := g.attachment.summarizeOtherNodes(g.connection); {
 		case others.state == nodeAbsent, risk == blockjob.RiskCopy && !isConnected && !g.mayContinueJob:
 			return nil
 		case others.state == nodePresent:
 			return errSecondConnection
-		case others.state == nodeUnidentified && (g.mayContinueJob || slices.ContainsFunc(requests, inspector.ErasesFirstData)):
+		case others.state == nodeUnidentified && (g.mayContinueJob || isErasure):
 			return errUnidentifiedNode
 		case others.state == nodeUnidentified:
 			return nil
@@ -172,6 +175,9 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 	defer g.mutex.Unlock()
 	if g.getState() == guardArmed && slices.ContainsFunc(requests, isModifying) && g.isOnlyUser() {
 		g.pass()
+	}
+	if slices.ContainsFunc(requests, blockjob.IsActivation) {
+		g.hasLoadedHeader.Store(true)
 	}
 	var admitted []*block.Request
 	for _, request := range requests {

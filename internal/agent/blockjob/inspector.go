@@ -186,6 +186,11 @@ func (i Inspector) ErasesFirstData(request *block.Request) bool {
 	return false
 }
 
+// UnmapsData reports whether a request with RiskErasure discards a qcow2 cluster or clears its entry, which no write of data does.
+func (i Inspector) UnmapsData(request *block.Request) bool {
+	return i.IsQCOW2() && request.Operation != block.WriteZeroes && i.classifyRequest(request) == RiskErasure
+}
+
 func (i Inspector) coversData(request *block.Request) bool {
 	return request.Offset <= i.dataOffset && i.dataOffset < request.Offset+request.Length
 }

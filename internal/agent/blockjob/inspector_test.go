@@ -105,6 +105,9 @@ func TestOnlyAnErasureOfTheFirstDataIsCertain(t *testing.T) {
 		if risk, isCertain := inspector.Classify([]*block.Request{test.request}), inspector.ErasesFirstData(test.request); risk != test.expectedRisk || isCertain != test.isCertain {
 			t.Errorf("%s has risk %d and isCertain %t, expected %d and %t", test.name, risk, isCertain, test.expectedRisk, test.isCertain)
 		}
+		if expected := test.expectedRisk == RiskErasure && test.request.Operation != block.WriteZeroes; inspector.UnmapsData(test.request) != expected {
+			t.Errorf("%s: UnmapsData is %t, expected %t", test.name, !expected, expected)
+		}
 	}
 }
 
