@@ -66,7 +66,7 @@ Each run has 10 s of warm-up. *Steal* is the mean number of cores that the hyper
 | With it | 20; 20 | 0.9; 0.1 | 15.5; 2.3 | 3,255; 50 | 4,268; 397 |
 | And with steps that are bounded by the disk's rate, on another VM | 26; 26 | 0.8; 0 | 2.9; 2.3 | 13; **8.2** | 64; **34** |
 
-**The target of 10 ms, with no sync over 100 ms, is met in one of the last four runs.** In the two of the third row, the log kept moving, so no writer waited for long. In the worse one, commits were under half as frequent, and so slower.
+The target of 10 ms, with no sync over 100 ms, is met in one of the last four runs. In the two of the third row, the log kept moving, so no writer waited for long. In the worse one, commits were under half as frequent, and so slower.
 That points to the disk or its host, but the disk's service times were traced only for the last row. There a request of the log took 0.1-0.3 ms on average and at most 16 in the measured period, and a probe of the two logs alone was at most 3 ms late.
 
 | `curlew-unit` at 94,000/s, 10 s after 8 s, alternating | Sync p99, ms |
@@ -78,6 +78,17 @@ That points to the disk or its host, but the disk's service times were traced on
 
 **So the dense case has about 1 ms more at its p99:** the medians without the run with steal are 8.3 and 6.9 ms. The cause is not known. The suspects are the shorter window, and the more frequent scans and checkpoints.
 We widened the window by the number of a sweep's changes. Its one run without much steal had 8.2 ms. The other five runs of both builds had 1.5-6.6 stolen cores and a p99 of 0.2-4.5 s, so that change was dropped.
+
+The builds then alternated on one more VM: c0c43413, and bf258435 with all of these changes. The wide case ran for 25 s after 10 s, and the dense one for 15 s after 8 s, right after it. No run had a violation or a fence.
+
+| Three runs | Thousand saved/s | Sync p99, ms | Steal |
+|---|---|---|---|
+| Wide, before | 55; 50; 41 | 2,382; 22,012; 18,790 | 0; 0; 0 |
+| Wide, now | 55; 55; 55 | **8.4**; 10,469; 5,436 | 0; 0.4; 0 |
+| Dense, before | 87; 95; 94 | 1,711; 1,049; 62 | 0.1; 2.2; 0 |
+| Dense, now | 91; 94; 94 | 436; 51; 12 | 0; 1.0; 0.6 |
+
+**So the wide case holds its rate, but has met its latency target in only two of seven runs, and still stalls for seconds without steal.** The old build's dense case was far slower here than on other VMs, which suggests the disk's slow state. The disk was not probed.
 
 What is left is the survivors: each costs two pages of the table and about 1.4 of the directory, although nearly all are then appended again. Appending them before the sweep would save that.
 It needs the sweep to read the log, or destaging to fall back to a sweep when it cannot append, and was not built. Where the working set exceeds the log, nothing is skipped, and the only gain is one write of a page in each pass instead of two. That was not measured.
