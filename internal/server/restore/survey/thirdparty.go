@@ -62,8 +62,18 @@ func (d *thirdPartyDevice) inspect(ctx context.Context, unit *metadata.Unit) (In
 // PRgeneration again, so only that key shows the restart to the next leader if the restore is refused.
 func (d *thirdPartyDevice) checkIncarnation(ctx context.Context, unit *metadata.Unit) ([]base.History, error) {
 	histories, err := units.CheckIncarnation(ctx, d.session, unit)
+	for err != nil && d.renewPreemptedProbe(ctx) {
+		histories, err = units.CheckIncarnation(ctx, d.session, unit)
+	}
 	d.isProbing = err != nil || !d.hasRestarted
 	return histories, err
+}
+
+// renewPreemptedProbe reports whether units.ProbeKey was gone, and is registered again.
+// The leader of a cluster that uses the unit now preempts that key every few seconds.
+func (d *thirdPartyDevice) renewPreemptedProbe(ctx context.Context) bool {
+	keys, err := d.session.ReadKeys(ctx)
+	return err == nil && !slices.Contains(keys, units.ProbeKey) && d.session.Register(ctx, units.ProbeKey) == nil
 }
 
 // openProbe makes the logical unit readable, and returns what its keys show.

@@ -3,8 +3,13 @@ package survey
 import (
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/server/reuselog"
 	"github.com/fencefs/fencefs/internal/server/units"
+	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
 
 func TestUnitURLReplacesTheCredentialsOfTheBackup(t *testing.T) {
@@ -14,4 +19,22 @@ func TestUnitURLReplacesTheCredentialsOfTheBackup(t *testing.T) {
 	if err != nil || len(units) != 1 || units[0].ID != 1 || units[0].CHAPSecret != "new" {
 		t.Fatalf("got %+v, %v; expected unit 1 with the new secret", units, err)
 	}
+}
+
+func TestIncarnationIsReadAfterALeaderHasPreemptedTheProbe(t *testing.T) {
+	target, leaderKey := unittest.StartStandalone(t), base.LeaderKey(1)
+	registerKey := func(key base.Key) *initiator.Session {
+		session, err := initiator.Login(t.Context(), initiator.Config{
+			InitiatorName: unittest.GetInitiatorName(key), TargetName: unittest.TargetName, Portals: []string{target.Settings.ISCSIAddress},
+		})
+		require.NoError(t, err)
+		t.Cleanup(session.Close)
+		require.NoError(t, session.Register(t.Context(), key))
+		return session
+	}
+	leader, device := registerKey(leaderKey), thirdPartyDevice{session: registerKey(units.ProbeKey)}
+	require.NoError(t, leader.Reserve(t.Context(), leaderKey))
+	require.NoError(t, leader.PreemptAndAbort(t.Context(), leaderKey, units.ProbeKey))
+	_, err := device.checkIncarnation(t.Context(), &metadata.Unit{ID: 1})
+	require.ErrorIs(t, err, reuselog.ErrNoReuseLog)
 }
