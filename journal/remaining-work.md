@@ -20,10 +20,12 @@ Model testers saw or read these, and had no time to script them.
 - With `--old-replica`, two random restores did not recognize the disk as old, and named no image. Servers that were lost within 2 s of a restore with `--discard-later-changes` left no readable archive, twice.
 - A layered relocation checks for a degraded destination only at its start.
 - A third-party rollback may hide the writes of the second before a key has its stamp slot. A failed `LogInAhead` is repeated only by a request.
+- In one rolling upgrade, an image with 4 KiB extents on a host without direct I/O took 40 s to recover from a unit's kill. It may have been only a backlog.
 - `image diff` of 0.4.0 hung at cluster version 8, instead of failing.
 - Once in 96 faults, a guest that started 4 ms after its predecessor was killed got a read-only disk. The logs suggest that the predecessor had not exited.
 
 Most new Go tests of the idle users and of the restore were not run on the code before their fixes; their scripts were. No model tester has attacked the healing fixes, `listParentUnits`, the restore without an archive, or the agent's wait for a close at SIGTERM.
+Nor has one attacked the destaging of a write whose successor lacks its checksum, or the block-job guard's latest rules for qcow2 and for resent zeroings. The repair of one flipped bit, the probe after a silent abort and the repeated heartbeats were only read.
 
 ## The wait for the writers
 

@@ -90,6 +90,9 @@ The builds then alternated on one more VM: c0c43413, and bf258435 with all of th
 
 **So the wide case holds its rate, but has met its latency target in only two of seven runs, and still stalls for seconds without steal.** The old build's dense case was far slower here than on other VMs, which suggests the disk's slow state. The disk was not probed.
 
+On a further VM, alternating searches for the dense case's highest rate within 10 ms gave 66,000, 109,000 and 51,000 for c0c43413, and 109,000, 110,000 and 114,000 for 41d20ad3, with a steal of up to 0.3.
+Single slow steps ended the two low searches, so that shows no loss, and no certain gain.
+
 What is left is the survivors: each costs two pages of the table and about 1.4 of the directory, although nearly all are then appended again. Appending them before the sweep would save that.
 It needs the sweep to read the log, or destaging to fall back to a sweep when it cannot append, and was not built. Where the working set exceeds the log, nothing is skipped, and the only gain is one write of a page in each pass instead of two. That was not measured.
 
