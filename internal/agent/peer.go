@@ -76,7 +76,8 @@ func identifyProgram(pid int) (p peer, err error) {
 	return p, err
 }
 
-// readCommandLine returns at most one byte more than maxCommandLineSize.
+// readCommandLine returns at most one byte more than maxCommandLineSize. It fails for a process that is exiting, whose
+// connections outlast its command line. An empty or truncated one would pass a QEMU that loads saved memory for a boot.
 func readCommandLine(pid int) (string, error) {
 	file, err := os.Open(fmt.Sprintf("/proc/%d/cmdline", pid))
 	if err != nil {
@@ -84,7 +85,13 @@ func readCommandLine(pid int) (string, error) {
 	}
 	defer func() { _ = file.Close() }()
 	commandLine, err := io.ReadAll(io.LimitReader(file, maxCommandLineSize+1))
-	return string(commandLine), err
+	if err != nil {
+		return "", err
+	}
+	if _, err = file.ReadAt(make([]byte, 1), 0); err != nil {
+		return "", fmt.Errorf("pid %d is exiting: read its command line: %w", pid, err)
+	}
+	return string(commandLine), nil
 }
 
 func readProgram(pid int) (program, error) {

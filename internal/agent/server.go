@@ -19,7 +19,11 @@ import (
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
-const acceptRetryInterval = 100 * time.Millisecond
+const (
+	acceptRetryInterval = 100 * time.Millisecond
+	// refusalLogBurst covers a few starts of a QEMU, which tries four times. Only the log has the cause of a vhost-user refusal.
+	refusalLogBurst = 16
+)
 
 // server accepts and serves the connections of all the agent's sockets.
 type server struct {
@@ -35,7 +39,7 @@ type server struct {
 	goroutines      sync.WaitGroup
 	connectionCount atomic.Int64
 	refusalCount    atomic.Uint64
-	refusalLog      rate.Sometimes
+	refusalLog      *rate.Limiter
 }
 
 func newServer(ctx context.Context, attachments *attachmentTable, limits limits, logger *slog.Logger) *server {
@@ -43,7 +47,7 @@ func newServer(ctx context.Context, attachments *attachmentTable, limits limits,
 		ctx: ctx, attachments: attachments, guests: attachments.guests, limits: limits, logger: logger,
 		memory:     nbd.NewMemoryBudget(sharedMemorySize, reserveMemorySize),
 		ready:      make(chan struct{}),
-		refusalLog: rate.Sometimes{Interval: errorLogInterval},
+		refusalLog: rate.NewLimiter(rate.Every(errorLogInterval), refusalLogBurst),
 	}
 }
 
@@ -130,7 +134,9 @@ func (s *server) screenUser(conn *net.UnixConn, socket *imageSocket) bool {
 
 func (s *server) reportRefusal(err error) {
 	s.refusalCount.Add(1)
-	s.refusalLog.Do(func() { s.logger.Warn("refused a connection", "error", err) })
+	if s.refusalLog.Allow() {
+		s.logger.Warn("refused a connection", "error", err)
+	}
 }
 
 func (s *server) serveConnection(conn *net.UnixConn, socket *imageSocket) {

@@ -43,9 +43,9 @@ func getDescriptor(conn *net.UnixConn) (descriptor int) {
 
 func (k keptConnection) Hold(channel *net.UnixConn, settings []protocol.Message) {
 	if err := k.holdFiles(channel, settings); err != nil {
-		k.server.refusalLog.Do(func() {
+		if k.server.refusalLog.Allow() {
 			k.server.logger.Error("a restart of the agent would hang the disks of paused guests, or fail a migration", "error", err)
-		})
+		}
 	}
 }
 
