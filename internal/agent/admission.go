@@ -60,7 +60,13 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 	if err != nil {
 		return err
 	}
-	fingerprint, err := a.openByVerdictLocked(c, applyVerdict(options, verdict, g, request), verdict)
+	options = applyVerdict(options, verdict, g, request)
+	fingerprint, err := a.openByVerdictLocked(c, options, verdict)
+	if errors.Is(err, client.ErrNoHandoff) && g.Phase == guest.Announced && !request.IsVhostUser {
+		// The image has no member of this guest, so it is the target of a storage migration. A source that has lost it fails its last flush.
+		options.MayBeIncoming = false
+		fingerprint, err = a.openByVerdictLocked(c, options, verdict)
+	}
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,8 @@ type mirrorGuard struct {
 	held  []*block.Request
 	// hasLoadedHeader means that the node has opened a qcow2 image on this connection, which a reconnection does not.
 	hasLoadedHeader atomic.Bool
+	// isUnreadNode means that the node is provably a second one, and has not read. A guest reads a new disk before it writes.
+	isUnreadNode atomic.Bool
 
 	// Changed only by inspectHeldRequests.
 	watch       watchRecord
@@ -95,12 +97,14 @@ func newMirrorGuard(ctx context.Context, device nbdDevice) (nbd.Device, error) {
 	case c.isAdopted: // The source may resume later.
 		g.setState(c.heldGuard.State)
 		g.passedCount.Store(c.heldGuard.PassedCount)
+		g.isUnreadNode.Store(c.heldGuard.IsUnreadNode)
 		g.isFirstNode, g.mayContinueJob = c.heldGuard.IsFirstNode, c.heldGuard.MayContinueJob || c.opened.nodes.summarizeOthers(nil).hasSuspect
 	case !g.hasWatch && (!c.peer.isSystemQEMU || device.properties.IsReadOnly):
 		g.setState(guardPassed)
 	default:
 		others, _ := c.opened.summarizeOtherNodes(c)
 		g.isFirstNode, g.mayContinueJob = others.state == nodeAbsent, others.hasSuspect
+		g.isUnreadNode.Store(others.state == nodePresent && !others.mayReconnect && !c.server.guests.getGuest(c.peer).IsLoading())
 	}
 	if g.getState() == guardPassed {
 		return device, nil
@@ -115,6 +119,7 @@ type guardProgress struct {
 	PassedCount    int64      `json:"passed_count"`
 	IsFirstNode    bool       `json:"is_first_node,omitempty"`
 	MayContinueJob bool       `json:"may_continue_job,omitempty"`
+	IsUnreadNode   bool       `json:"is_unread_node,omitempty"`
 }
 
 // getGuardProgress reports held requests as not inspected, since the next agent gets them again.
@@ -122,7 +127,7 @@ func (c *connection) getGuardProgress() guardProgress {
 	if c.guard == nil {
 		return guardProgress{State: guardPassed}
 	}
-	progress := guardProgress{c.guard.getState(), c.guard.passedCount.Load(), c.guard.isFirstNode, c.guard.mayContinueJob}
+	progress := guardProgress{c.guard.getState(), c.guard.passedCount.Load(), c.guard.isFirstNode, c.guard.mayContinueJob, c.guard.isUnreadNode.Load()}
 	if progress.State == guardInspecting {
 		progress.State = guardArmed
 	}
@@ -135,6 +140,9 @@ func (c *connection) getGuardProgress() guardProgress {
 func (g *mirrorGuard) checkOtherNodes(inspector blockjob.Inspector, requests []*block.Request, risk blockjob.Risk) error {
 	if g.mayContinueJob {
 		risk = inspector.ClassifyResumed(requests)
+	}
+	if g.isUnreadNode.Load() && slices.ContainsFunc(requests, blockjob.MayBeginImage) {
+		risk = blockjob.RiskErasure
 	}
 	if risk < blockjob.RiskCopy || risk == blockjob.RiskCopy && g.isFirstNode {
 		return nil
@@ -181,6 +189,9 @@ func (g *mirrorGuard) Submit(requests []*block.Request) {
 	}
 	var admitted []*block.Request
 	for _, request := range requests {
+		if request.Operation == block.Read {
+			g.isUnreadNode.Store(false)
+		}
 		switch state := g.getState(); {
 		case state == guardRefused && isModifying(request):
 			request.Completer.Complete(syscall.EPERM)
@@ -274,7 +285,9 @@ func (g *mirrorGuard) recordActivation() (err error) {
 	if g.watch.AtActivation, err = g.querySources(true); err != nil {
 		return err
 	}
-	return g.attachment.table.records.watches.save(g.watch)
+	// Only a later connection needs the record, and its earlier sample can only refuse more.
+	g.attachment.logFailure("cannot update the record of a source", g.attachment.table.records.watches.save(g.watch))
+	return nil
 }
 
 // checkSources returns nil once modifications with the given risk may proceed. A QEMU that closes a disk has no

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/blockjob"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/nbd"
 )
@@ -48,7 +49,8 @@ func (a *attachment) getActivity() (activity client.Activity) {
 func (d nbdDevice) observeRequestsLocked(requests []*block.Request) []*block.Request {
 	a := d.attachment
 	for _, request := range requests {
-		if request.Operation != block.Write || request.Offset != 0 { // With lazy refcounts, qcow2 writes its header after the last flush.
+		// After the last flush, qcow2 writes its header if it has lazy refcounts, and reads its bitmap directory for a query.
+		if (request.Operation != block.Write || request.Offset != 0) && !blockjob.IsFormatRead(request) {
 			a.isUnflushed.Store(request.Operation != block.Flush)
 		}
 	}

@@ -73,6 +73,14 @@ func IsActivation(request *block.Request) bool {
 	return request.Operation == block.Read && request.Offset == 0 && request.Length < base.SectorSize
 }
 
+// IsFormatRead reports whether a request is a format driver's read of its own structures, and so neither a guest's nor a job's.
+func IsFormatRead(request *block.Request) bool {
+	return request.Operation == block.Read && request.Length%base.SectorSize != 0
+}
+
+// MayBeginImage reports whether a modification may be the first with which QEMU formats an image, in any format.
+func MayBeginImage(request *block.Request) bool { return request.Offset < chunkSize }
+
 // HasQCOW2Header is Inspector.IsQCOW2 with a single read.
 func HasQCOW2Header(read ReadFunc) bool { return string(read(0, int64(len(qcow2Magic)))) == qcow2Magic }
 
@@ -169,8 +177,11 @@ func (i Inspector) ClassifyResumed(requests []*block.Request) Risk {
 	return i.Classify(requests)
 }
 
-// ErasesFirstData reports whether a request with RiskErasure provably erases the data at dataOffset, which no write of a guest does.
+// ErasesFirstData reports whether a request with RiskErasure provably erases the qcow2 header or the data at dataOffset, which no write of a guest does.
 func (i Inspector) ErasesFirstData(request *block.Request) bool {
+	if i.erasesHeader(request) {
+		return true
+	}
 	switch request.Operation {
 	case block.Discard:
 		return i.IsQCOW2() && i.coversData(request)
@@ -191,6 +202,18 @@ func (i Inspector) UnmapsData(request *block.Request) bool {
 	return i.IsQCOW2() && request.Operation != block.WriteZeroes && i.classifyRequest(request) == RiskErasure
 }
 
+// erasesHeader reports whether a request leaves a qcow2 image without its magic or its L1 table, which the driver of an open image never does.
+func (i Inspector) erasesHeader(request *block.Request) bool {
+	if len(i.tableOffsets) == 0 || request.Offset != 0 || request.Length < headerSize {
+		return false
+	}
+	header := make([]byte, headerSize)
+	if request.Operation == block.Write {
+		block.GatherBuffers(header, request.Buffers)
+	}
+	return !bytes.HasPrefix(header, []byte(qcow2Magic)) || decodeOffset(header[qcow2L1OffsetOffset:]) == 0
+}
+
 func (i Inspector) coversData(request *block.Request) bool {
 	return request.Offset <= i.dataOffset && i.dataOffset < request.Offset+request.Length
 }
@@ -201,7 +224,8 @@ func (i Inspector) classifyRequest(request *block.Request) Risk {
 	switch operation := request.Operation; {
 	case operation == block.Discard && i.IsQCOW2() && (coversData || i.dataOffset == noOffset), // Only qcow2 turns a job's zeroings into discards.
 		operation == block.WriteZeroes && coversData,
-		operation == block.Write && (isFirstPayload || i.isEntryCleared(request)):
+		operation == block.Write && (isFirstPayload || i.isEntryCleared(request)),
+		i.erasesHeader(request):
 		return RiskErasure
 	case operation != block.Write && operation != block.WriteZeroes || request.Length < chunkSize:
 		return RiskNone

@@ -98,6 +98,9 @@ func TestOnlyAnErasureOfTheFirstDataIsCertain(t *testing.T) {
 		{"discard without first data", createImage(0), newRequest(block.Discard, nextOffset), RiskErasure, false},
 		{"clearing of the second entry", standard, newWrite(tableOffset, encodeTable(dataOffset, qcow2ZeroFlag)), RiskErasure, false},
 		{"clearing of the first entry", standard, newWrite(tableOffset, encodeTable(qcow2ZeroFlag, nextOffset)), RiskErasure, true},
+		{"update of the header", standard, newWrite(0, standard[:clusterSize]), RiskChunk, false},
+		{"header of a new image", standard, newWrite(0, append([]byte(qcow2Magic), make([]byte, clusterSize-len(qcow2Magic))...)), RiskErasure, true},
+		{"zeroing of the header", createImage(0), newRequest(block.WriteZeroes, 0), RiskErasure, true},
 		{"discard of the first data", standard, newRequest(block.Discard, dataOffset), RiskErasure, true},
 		{"zeroing of the start of a raw disk", make([]byte, clusterSize), newRequest(block.WriteZeroes, 0), RiskErasure, true},
 	} {

@@ -119,7 +119,10 @@ func (g Guest) decideWritable(request Request, disk base.GuestDisk, image Image)
 
 // decideUnattached is for a shared or read-only disk. No write ends its permission, so a restore uses that up even if it has evidence.
 func (g Guest) decideUnattached(request Request, disk base.GuestDisk, image Image) (Verdict, error) {
-	saved, _ := findDisk(g.SavedDisks, disk)
+	saved, isSaved := findDisk(g.SavedDisks, disk)
+	if !isSaved && request.IsReadOnly { // An external snapshot has made it a backing image, which must be as the guest has left it.
+		saved, _ = findDisk(g.SavedDisks, base.GuestDisk{Name: disk.Name, IsWritable: true})
+	}
 	_, isReopened := findDisk(g.Disks, disk)
 	isRecorded := slices.Contains(image.GuestDisks, disk)
 	// A later run without a write may have recorded another file than a managed save has.

@@ -125,6 +125,8 @@ func TestDecide(t *testing.T) {
 		"managed save on another file":     {managed, nbdRoot, newImage(rootDisk, replaceFile), 0, "replaced"},
 		"managed save in another history":  {managed, nbdRoot, newImage(rootDisk, restoreCluster), 0, "allow-restore"},
 		"managed save of a refused guest":  {newManagedGuest(ViewUnverified), nbdRoot, newImage(rootDisk), 0, "allow-restore"},
+		"disk is now a backing image":      {managed, Request{Name: "root", IsReadOnly: true}, newImage(rootDisk), OpenManagedSave, ""},
+		"written backing image":            {managed, Request{Name: "root", IsReadOnly: true}, newImage(rootDisk, setGeneration(3, 6)), 0, "allow-restore"},
 		"managed save with a shared disk":  {managed, nbdShared, newImage(sharedDisk, setGeneration(8, 8)), OpenManagedSave, ""},
 		"managed save with a shrunk disk":  {managed, nbdShared, newImage(sharedDisk, shrinkFile), 0, "shrunk"},
 
