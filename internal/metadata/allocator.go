@@ -138,6 +138,9 @@ func (s *State) allocateExtents(file File, r base.FileRange, maxCount int, polic
 		if err != nil {
 			return nil, err
 		}
+		if s.GetClusterVersion() >= base.ClusterVersion8 { // The other free blocks make room for the layers.
+			length = min(length, AlignToBlocks(base.FileRange{End: base.FileOffset(s.GetUnitSpace(unit).Free())}).Length())
+		}
 		storage := s.free.Allocate(s.newSpaceRequest(file.ID, r.Start, unit, length))
 		s.chargeStorage(file.ID, unit, storage.Length())
 		extent := base.Extent{Range: base.NewRange(r.Start, storage.Length()), Storage: storage.Start, Unit: unit}
@@ -216,12 +219,20 @@ type Space struct {
 // Free returns the bytes that neither a file nor a layer takes.
 func (s Space) Free() uint64 { return s.Zeroed + s.Dirty - s.Layers }
 
+// GetPoolLimit returns the bytes that no extent takes, and so the most that the layers may take.
+func (s Space) GetPoolLimit() uint64 { return s.Zeroed + s.Dirty }
+
+// GetLayerBytes returns the latest RecordLayerBytes of unit. It can exceed Space.Layers.
+func (s *State) GetLayerBytes(unit base.UnitID) uint64 {
+	byteCount, _ := s.layerBytes.Get(unit)
+	return byteCount
+}
+
 // GetUnitSpace returns the space of one unit, without its archive areas.
 func (s *State) GetUnitSpace(id base.UnitID) Space {
 	unit, _ := s.units.Get(id)
 	unitSpace := Space{Total: unit.Size - unit.Archive.getSize(), Zeroed: s.free.Zeroed.GetTotal(id), Dirty: s.free.Dirty.GetTotal(id)}
-	layerBytes, _ := s.layerBytes.Get(id)
-	unitSpace.Layers = min(layerBytes, unitSpace.Free())
+	unitSpace.Layers = min(s.GetLayerBytes(id), unitSpace.Free())
 	unitSpace.Allocated = unitSpace.Total - unitSpace.Free()
 	return unitSpace
 }
@@ -246,5 +257,9 @@ func (s *State) getAllocatableBytes() uint64 { return s.GetPoolSpace().Free() }
 
 // hasFreeBytes avoids summing the pool in the usual case, where the home unit of file suffices.
 func (s *State) hasFreeBytes(file File, byteCount uint64) bool {
-	return byteCount <= s.free.Zeroed.GetTotal(file.HomeUnit) || byteCount <= s.getAllocatableBytes()
+	homeBytes := s.free.Zeroed.GetTotal(file.HomeUnit)
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
+		homeBytes -= min(homeBytes, s.GetLayerBytes(file.HomeUnit))
+	}
+	return byteCount <= homeBytes || byteCount <= s.getAllocatableBytes()
 }

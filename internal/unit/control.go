@@ -30,6 +30,7 @@ func (u *unit) newControlHandler() http.Handler {
 	mux.Handle("POST "+control.SwapPath, newChangeHandler(u, u.swapMark))
 	mux.Handle("POST "+control.LocalSwapPath, newChangeHandler(u, u.swapLocalMark))
 	mux.Handle("POST "+control.OmissionPath, newChangeHandler(u, u.recordOmission))
+	mux.Handle("POST "+control.PoolLimitPath, newChangeHandler(u, u.setPoolLimit))
 	mux.Handle("POST "+control.SyncPath, newChangeHandler(u, u.syncDisk))
 	mux.Handle("POST "+control.VerifyPath, newChangeHandler(u, u.requestVerification))
 	mux.Handle("POST "+control.ConvertPath, newChangeHandler(u, u.convertStore))
@@ -87,6 +88,8 @@ func (u *unit) getStatus() control.Status {
 		AllocatedBytes:   space.UsedBytes,
 		AvailableBytes:   space.AvailableBytes,
 		ReleasableBytes:  space.ReleasableBytes,
+		PoolBytes:        u.getLayerStatistics().Pool.UsedBytes,
+		PoolLimit:        u.poolLimit.Load(),
 		DiskWarning:      u.getDiskWarning(space),
 		IsDiskFull:       space.AvailableBytes < minAvailableBytes,
 		IsRefusingWrites: space.AvailableBytes < minAvailableBytes && u.hasRefusedWrite.Load(),
@@ -201,6 +204,7 @@ func (u *unit) applyConfiguration(request *control.ReconcileRequest) error {
 	err := u.applyInOrder(request.Stamp, func() error {
 		u.replaceAdmissionsLocked(request)
 		u.receiptKey = request.ReceiptKey
+		u.poolLimit.Store(request.PoolLimit)
 		u.beginServiceLocked(permitsLayers)
 		return nil
 	})

@@ -2,11 +2,13 @@ package unit
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi/target"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/scsi/reservation"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/layer"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
@@ -44,7 +46,7 @@ func (u *unit) beginServiceLocked(permitsLayers bool) {
 	if u.layers == nil {
 		u.layers = layer.New(layer.Options{
 			Device: layer.NewMirrorDevice(u.volume, u.store), UnitSize: u.getSizeLocked(), CacheSize: uint64(u.settings.LayerCacheSize),
-			Logger: u.node.Logger,
+			Logger: u.node.Logger, GetPoolLimit: u.getPoolLimit,
 		})
 	}
 }
@@ -58,6 +60,25 @@ func (u *unit) closeLayers() {
 	if layers != nil {
 		layers.Close()
 	}
+}
+
+// getPoolLimit returns the bytes that the extents leave to the pool of the layers.
+func (u *unit) getPoolLimit() uint64 {
+	if limit := u.poolLimit.Load(); limit != nil {
+		return *limit
+	}
+	return math.MaxUint64
+}
+
+// setPoolLimit implements control.Client.SetPoolLimit.
+func (u *unit) setPoolLimit(request *control.PoolLimitRequest) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	err := u.observeLeaderLocked(request.Stamp)
+	if err == nil {
+		u.poolLimit.Store(&request.LimitBytes)
+	}
+	return err
 }
 
 func (u *unit) getLayerStatistics() layer.Statistics {

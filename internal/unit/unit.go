@@ -52,7 +52,9 @@ type unit struct {
 	flows               fairness.Tracker // Of the sessions.
 	isStopping          atomic.Bool      // See waitForSwitchover.
 	acceptsLayers       atomic.Bool      // Once sharedState.LayeredSize is committed.
-	errorLog            rate.Sometimes   // Limits the log records of errors that repeat.
+
+	poolLimit atomic.Pointer[uint64] // That of control.Status.
+	errorLog  rate.Sometimes         // Limits the log records of errors that repeat.
 
 	fileMutex    sync.Mutex // Serializes writes of the state file.
 	isFileClosed bool

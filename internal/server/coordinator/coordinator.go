@@ -127,7 +127,7 @@ func Begin(config Config, leader *metastore.Leader, leaderlessTime time.Duration
 // Run does the leader's background work until the term ends.
 func (c *Coordinator) Run() {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){c.Units.Run, c.Healer.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.runRebalance, c.cleanUpLayers, c.finishTransfers, c.recordLayerUsage, c.reportEvents} {
+	for _, run := range []func(context.Context){c.Units.Run, c.Healer.Run, c.clock.runTicks, c.expireClients, c.reclaimFiles, c.addResolutionJobs, c.drainUnits, c.runRebalance, c.cleanUpLayers, c.finishTransfers, c.reportEvents} {
 		group.Go(func() { run(c.Context()) })
 	}
 	group.Wait()

@@ -220,7 +220,7 @@ func TestDeletingTheLastSnapshotMakesTheImagePlainAndFreesItsDiscards(t *testing
 	require.Equal(t, f.Clone().GetAllocatedBytes(image), layeredImageSize)
 	file, _ := f.getFile(image)
 	byteCounts, err := f.MeasureLayers(f.listUnitsWithLayers())
-	f.check(errors.Join(err, f.recordPoolSizes()))
+	f.check(errors.Join(err, f.recordPoolSizes(f.listUnitsWithLayers())))
 	require.Equal(t, byteCounts[file.Layering.Layer], base.BlockSize)
 	require.Equal(t, f.Clone().GetPoolSpace().Layers >= base.BlockSize, true)
 
@@ -372,7 +372,7 @@ func TestDeletingAnOlderSnapshotAddsNoPageToUnchangedRegions(t *testing.T) {
 	f := newLayerFixture(t, 1)
 	image := f.addImage(metadata.Placement{})
 	measurePool := func() uint64 {
-		f.check(f.recordPoolSizes())
+		f.check(f.recordPoolSizes(f.listUnitsWithLayers()))
 		return f.Clone().GetPoolSpace().Layers
 	}
 	f.writeBytes(image, base.FileRange{End: layeredImageSize}, 1)

@@ -82,6 +82,7 @@ func (r *replica) reconcile(ctx context.Context, client control.Client, unit met
 		DiscardsStore:  l.isDiscardDue(unit, r.address) && l.findServingPrimary(unit) != nil,
 		ExcludesPeer:   l.excludesPeer(unit, r.address),
 		PermitsRecords: state.GetClusterVersion() >= base.ClusterVersion7,
+		PoolLimit:      findPoolLimit(state, l.id),
 	}
 	request.AdmitsOnDemand = min(state.GetClusterVersion(), previous.SupportedVersion) >= base.ClusterVersion8
 	if err := l.addAdmissions(ctx, client, state, &request); err != nil {

@@ -48,6 +48,8 @@ type link struct {
 	labeledLog atomic.Pointer[archive.Log]
 	// slotLock guards the blocks after the allocatable space: the label, the stamps and the reuse log.
 	slotLock *semaphore.Weighted
+	// poolLock serializes recordPoolSize.
+	poolLock *semaphore.Weighted
 	// startedStampCount numbers the stamps of a third-party unit. slotLock guards loggedStampNumber, that of the last one in the log.
 	startedStampCount atomic.Uint64
 	loggedStampNumber uint64
@@ -83,6 +85,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 		Manager: m, leader: m.leader.ScopeToUnit(id), id: id, logger: m.config.Logger.With("unit", unit.Name), logLimiter: rate.Sometimes{Interval: 5 * time.Second},
 		swaps:         newSwapQueue(),
 		slotLock:      semaphore.NewWeighted(1),
+		poolLock:      semaphore.NewWeighted(1),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
 	}
 	l.reuseLog = m.ReuseLogs.NewWriter(id, reuseLink{l}, mapDevice(id), l.slotLock)
@@ -102,7 +105,7 @@ func (l *link) lockSlots(ctx context.Context) (unit metadata.Unit, err error) {
 
 func (l *link) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.reuseLog.Run, l.verifyReplicaSet, l.convertUnit} {
+	for _, run := range []func(context.Context){l.superviseUnit, l.keepFenceSession, l.keepDataSession, l.keepMark, l.keepStamp, l.keepArchive, l.zeroFreeSpace, l.reuseLog.Run, l.verifyReplicaSet, l.convertUnit, l.keepPoolLimit, l.keepPoolSize} {
 		group.Go(func() { run(ctx) })
 	}
 	group.Wait()

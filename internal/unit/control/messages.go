@@ -58,6 +58,10 @@ type Status struct {
 	AvailableBytes uint64 `json:"available_bytes,omitempty"`
 	// ReleasableBytes is the part of AllocatedBytes that the ring's log gives back as the file system fills.
 	ReleasableBytes uint64 `json:"releasable_bytes,omitempty"`
+	// PoolBytes is the size of the pool of the layers. It is 0 until a primary has used them. Releases up to 0.4.0 do not report it.
+	PoolBytes uint64 `json:"pool_bytes,omitempty"`
+	// PoolLimit is the latest limit that this process has received for PoolBytes, or nil.
+	PoolLimit *uint64 `json:"pool_limit,omitempty"`
 	// Engine is that of the store. Releases up to 0.3.0 do not report it.
 	Engine     string           `json:"engine,omitempty"`
 	Conversion ConversionStatus `json:"conversion,omitzero"`
@@ -195,6 +199,8 @@ type ReconcileRequest struct {
 	PermitsRecords bool `json:"permits_records,omitempty"`
 	// ExcludesPeer keeps a primary from waiting for a secondary that is not in sync, and thus keeps that out of sync.
 	ExcludesPeer bool `json:"excludes_peer,omitempty"`
+	// PoolLimit is that of Client.SetPoolLimit. It is nil before cluster version 8, and then the limit is the unit's size.
+	PoolLimit *uint64 `json:"pool_limit,omitempty"`
 }
 
 // AdmitRequest adds to the admissions of a reconciled unit.

@@ -345,7 +345,7 @@ func (r lockedRegion) changeBlocks(s subtree, offset base.DeviceOffset, maxCount
 	case actionMarkZero:
 		return length, r.replaceEntries(s, first, count, entryZero|entryIsOwned)
 	}
-	run, err := e.takeBlocks(uint64(count), e.dataBlockLimit)
+	run, err := e.takeBlocks(uint64(count), e.getDataBlockLimit())
 	if err != nil {
 		return 0, err
 	}

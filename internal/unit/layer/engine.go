@@ -54,6 +54,8 @@ type engine struct {
 	cancel   context.CancelCauseFunc
 	workers  sync.WaitGroup
 
+	getPoolLimit func() uint64
+
 	refillRequests, checkpointRequests chan struct{}
 
 	phaseMutex sync.Mutex
@@ -91,7 +93,7 @@ func newEngine(options Options) *engine {
 		tuning:   tuning{journalBlockCount: maxJournalBlockCount, reserveBlockCount: 64 << 20 / blockSize, dataBlockLimit: options.UnitSize / blockSize},
 		geometry: computeGeometry(options.UnitSize),
 		device:   options.Device, unitSize: options.UnitSize, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		refillRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1),
+		refillRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1), getPoolLimit: options.GetPoolLimit,
 	}
 	e.cache.limit = int64(cmp.Or(options.CacheSize, DefaultCacheSize))
 	e.lifetime, e.cancel = context.WithCancelCause(context.Background())

@@ -42,7 +42,15 @@ func (e *engine) getPoolIndex(number blockNumber) uint { return uint(number - e.
 func (e *engine) getUsage() base.PoolUsage {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return base.PoolUsage{UsedBytes: e.allocator.usedCount * blockSize, CapacityBytes: e.dataBlockLimit * blockSize}
+	return base.PoolUsage{UsedBytes: e.allocator.usedCount * blockSize, CapacityBytes: e.getDataBlockLimit() * blockSize}
+}
+
+// getDataBlockLimit may be below usedCount. It does not apply to pages and directories, which a discard or a deletion can need.
+func (e *engine) getDataBlockLimit() uint64 {
+	if e.getPoolLimit == nil {
+		return e.dataBlockLimit
+	}
+	return min(e.dataBlockLimit, e.getPoolLimit()/blockSize)
 }
 
 // markBlocksLocked changes the bitmap for a transaction that ends at head.

@@ -127,6 +127,8 @@ type Options struct {
 	UnitSize  uint64       // In bytes. It cannot change once the unit has had a layer.
 	CacheSize uint64       // In bytes. 0 means DefaultCacheSize. Memory is allocated as pages are read.
 	Logger    *slog.Logger // Receives background errors. Nil discards them.
+	// GetPoolLimit returns the bytes of the pool from which no more data is redirected. It must not block. Nil means UnitSize.
+	GetPoolLimit func() uint64
 }
 
 // GetStoreSize returns the size of the store under a unit of unitSize bytes. Unused addresses take no space.
