@@ -81,6 +81,7 @@
 | [layered-relocation](decisions/layered-relocation.md) | Relocation, drain, flattening and spreading of images with snapshots and of clones |
 | [overload](decisions/overload.md) | Keepalives and admission at a busy unit |
 | [slow-disks](decisions/slow-disks.md) | Naming, handing over from and evicting slow disks |
+| [one-space-limit](decisions/one-space-limit.md) | Extents and layers share a unit's size |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
 | [snapshot-gate](decisions/snapshot-gate.md) | Switching snapshots on: content ids, recovered layers, the cost of writes and deletions |
 | [users-of-an-image](decisions/users-of-an-image.md) | Remembering idle and silent users, and QEMU's disconnected nodes |

@@ -148,7 +148,7 @@ Snapshots are on; [snapshot-gate](decisions/snapshot-gate.md) has what was teste
 
 1. Not timed: anything on a disk, recovery from a cold store, an image without snapshots against a build without layers, and the pause of a snapshot at a high rate on separate machines.
 2. A lone write to a region writes three or four blocks. Only a page for a few entries that is smaller than a block would save more.
-3. The pool's limit is the unit's size, whatever its extents take. Only a full disk stops first writes sooner.
+3. A first overwrite cannot spill to another unit, so a [full one](decisions/one-space-limit.md) pauses its guest although the others have space.
 4. No command gives up a corrupt page. A directory that the store returns as zeros without an error reads as home, and only CHECK LAYERS notices.
 5. The injected full disk also rejects overwrites, unlike a real one. The journal's write then fails, and with it every flush and preempt of that unit.
 

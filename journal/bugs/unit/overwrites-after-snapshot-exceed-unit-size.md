@@ -1,11 +1,13 @@
-# Overwrites after snapshot exceed unit size (open)
+# Overwrites after a snapshot exceed the unit's size
 
 A model tester found it in 0.4.0.
 
-**Trigger.** Guests overwrite much data after a snapshot.
+**Symptom.** Guests overwrote much data after a snapshot. The unit grew past its size, and filled a file system of the advised size, so another image's allocated range got `ENOSPC`.
 
-**Symptom.** The unit grows past its size, and can fill a file system of the advised size.
+**Cause.** The layer pool's limit was the unit's whole size, whatever its extents took. The allocator learned the pool's size only every 10 s, and then still took a whole run from any unit with one free block.
 
-**Cause.** The layer pool's limit is the unit's whole size, whatever its extents take.
+**Fix.** From cluster version 8, extents and layers [share one limit](../../decisions/one-space-limit.md).
 
-**Test.** The script `overwrites_after_snapshot_exceed_unit_size`.
+**Cost.** A first overwrite reads one more atomic value. It gets `ENOSPC` on a unit that `status` shows as full, where it used to continue until the disk was.
+
+**Test.** `TestExtentsAndLayersShareTheSizeOfTheirUnit` in `test/cluster`, and the script `overwrites_after_snapshot_exceed_unit_size`.
