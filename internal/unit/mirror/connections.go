@@ -27,6 +27,7 @@ func (p *primary) openConnection(ctx context.Context, offersRecords bool) (strea
 		return stream.Transport{}, err
 	}
 	socket := stream.NewSocket(conn, options.Gate)
+	socket.IgnoresSilence = options.IgnoresSilence
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	tlsConfig := options.Credentials.NewClientConfig(pki.RoleUnit, peer.Name)
 	return stream.OpenTransport(socket, stream.RolePrimary, tlsConfig, stream.ListProtocols(options.AllowsCleartext, offersRecords))

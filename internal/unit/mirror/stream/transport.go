@@ -39,6 +39,9 @@ var errPeerSilent = fmt.Errorf("the peer has sent nothing for %v", maxSilentInte
 // Socket measures for how long its peer has been silent.
 type Socket struct {
 	net.Conn
+	// IgnoresSilence may be set before OpenTransport.
+	IgnoresSilence bool
+
 	raw    *rawsocket.Conn
 	reader *bufio.Reader // For the handshake. Large reads bypass its buffer.
 	gate   *netfault.Gate
@@ -223,7 +226,7 @@ func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []st
 	newConn, peerRole := tls.Client, RoleSecondary
 	if role == RoleSecondary {
 		newConn, peerRole = tls.Server, RolePrimary
-	} else {
+	} else if !socket.IgnoresSilence {
 		go socket.RepeatUntilClosed(socket.CloseIfSilent)
 	}
 	conn := newConn(socket, config)

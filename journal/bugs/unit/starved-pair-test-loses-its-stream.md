@@ -1,0 +1,11 @@
+# A starved test of a pair loses its stream
+
+A run of CI under the race detector, at a load of 200, showed it once.
+
+**Symptom.** `TestRepairRejectsAnOutdatedCopyWithTheSameCRC` waited in vain for a synchronized pair, after "the peer has sent nothing for 1.2s".
+
+**Cause.** The primary ends a silent stream, and then waits for the leader's next epoch. The tests of package `mirror` have no leader, so any starvation of 1.2 s failed them, although none is about silence.
+
+**Fix.** Their replicas set `IgnoresSilence`. No assertion has changed.
+
+**Test.** Silence stays covered by the tests of package `stream`, by `TestPrimaryContinuesAloneOnlyInANewEpoch` and by `test/faults`.
