@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -16,7 +17,12 @@ func TestRebalanceEvensOutTheSpace(t *testing.T) {
 		cluster.RunCLI("image", "import", writeTemporaryFile(t, data), name)
 		cluster.RunCLI("image", "relocate", name, "--to", "unit0")
 	}
-	requireText(t, cluster.RunCLI("unit", "rebalance", "--dry-run"), "Moves: 2 (8MiB)")
+	var output string
+	testcluster.WaitUntil(t, "no disk counts as slow after the imports", func() bool {
+		output = cluster.RunCLI("unit", "rebalance", "--dry-run")
+		return !strings.Contains(output, "Skipped unit (slow)")
+	})
+	requireText(t, output, "Moves: 2 (8MiB)")
 	requireText(t, cluster.RunCLI("unit", "rebalance", "--primaries-only"), "Moves: 0")
 	var plan admin.RebalancePlan
 	if err := json.Unmarshal([]byte(cluster.RunCLI("unit", "rebalance", "--json")), &plan); err != nil || len(plan.Moves) != 2 || plan.Moves[0].Source != "unit0" {
