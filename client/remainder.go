@@ -56,15 +56,20 @@ func (n *inode) writeUnsavedRanges(requests []*Request, options nfsclient.Mutati
 	return err
 }
 
-// zeroUnsavedRanges sends a zeroing or a discard.
-func (n *inode) zeroUnsavedRanges(request *Request, options nfsclient.MutationOptions) error {
+// zeroThroughServer applies fileRange of a zeroing or a discard.
+func (n *inode) zeroThroughServer(request *Request, fileRange base.FileRange, options nfsclient.MutationOptions) error {
 	zero := n.epoch.Server.WriteZeroes
 	if request.Operation == OperationDiscard {
 		zero = n.epoch.Server.Deallocate
 	}
+	return zero(n.client.lifetime, n.id, request.file.stateID, fileRange, options)
+}
+
+// zeroUnsavedRanges sends a zeroing or a discard.
+func (n *inode) zeroUnsavedRanges(request *Request, options nfsclient.MutationOptions) error {
 	unsaved := request.listUnsavedRanges()
 	for index, sent := range unsaved {
-		err := zero(n.client.lifetime, n.id, request.file.stateID, sent, options)
+		err := n.zeroThroughServer(request, sent, options)
 		if err == nil {
 			continue
 		}

@@ -291,7 +291,7 @@ func (n *inode) writeUnderClaim(request *Request, fileRange base.FileRange) erro
 func (n *inode) writeUnderKey(request *Request, fileRange base.FileRange) error {
 	options := nfsclient.MutationOptions{Key: n.epoch.Key}
 	if request.isZeroing() {
-		return n.epoch.Server.WriteZeroes(n.client.lifetime, n.id, request.file.stateID, fileRange, options)
+		return n.zeroThroughServer(request, fileRange, options)
 	}
 	var writes []nfsclient.Write
 	for offset := fileRange.Start; offset < fileRange.End; offset += nfs.MaxIOSize {

@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+
+	"github.com/fencefs/fencefs/internal/admin"
 )
 
 // socketTable holds the sockets that serve one image each. They outlast a restart of the agent, but not a reboot.
@@ -121,6 +124,13 @@ func (t *socketTable) addPending(ctx context.Context, socket Socket) (_ context.
 
 // createSocket creates socket, or replaces it if it differs.
 func (t *socketTable) createSocket(ctx context.Context, socket Socket, imageID uint64) (err error) {
+	if socket.Protocol == ProtocolVhostUser && strings.Contains(socket.Image, admin.SnapshotSeparator) {
+		if _, isSnapshot, err := t.server.attachments.cluster.ListSnapshots(ctx, socket.Image); err != nil {
+			return cmp.Or(context.Cause(ctx), explainMissingImage(socket.Image, err))
+		} else if isSnapshot {
+			socket.Role = RoleReadOnly // resolveName does the same for each NBD connection.
+		}
+	}
 	record := socketRecord{Socket: socket, ImageID: imageID}
 	record.BootID, _ = getBootID()
 	err = t.lockForAttach(socket.Path)

@@ -171,6 +171,8 @@ import "time"
 const (
 	// HeartbeatInterval is the time between a client's HEARTBEAT calls.
 	HeartbeatInterval = 400 * time.Millisecond
+	// ServerListLifetime is the age at which a client asks the leader for the servers' addresses again, after its next heartbeat.
+	ServerListLifetime = 2 * time.Second
 	// FailoverTimeout is how long a HEARTBEAT may stay unanswered before the
 	// client looks for another leader.
 	FailoverTimeout = 500 * time.Millisecond

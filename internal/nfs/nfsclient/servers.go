@@ -8,9 +8,6 @@ import (
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 )
 
-// membershipRefreshInterval is how often the leader is asked for the servers' addresses.
-const membershipRefreshInterval = 2 * time.Second
-
 // serverList holds the addresses to look for the leader at. It follows the
 // cluster's membership, so every configured server can be replaced under a running client.
 type serverList struct {
@@ -34,7 +31,7 @@ func (s *serverList) list() []string {
 func (s *serverList) needsRefresh() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.refreshTime) >= membershipRefreshInterval
+	return time.Since(s.refreshTime) >= companion.ServerListLifetime
 }
 
 // learn takes the member list from the leader, and from a follower only the leader's address.

@@ -86,17 +86,22 @@ func (l leader) changeUnusedImage(ctx context.Context, name string, force bool, 
 	return err
 }
 
-// checkForcedCommand precedes the revocation for command, so that a refused one ends no guest.
-// It applies command to a copy of the state, and ignores what command would only wait for.
-func checkForcedCommand[R any](l leader, force bool, command metadata.Command[R]) error {
+// runIfAccepted calls change, which with force revokes the guests of images and then proposes command. A refused command must end
+// no guest, so it is first applied to a copy of the state, ignoring what it would only wait for. No snapshot changes that result.
+func runIfAccepted[R any](ctx context.Context, l leader, force bool, command metadata.Command[R], change func() error, images ...base.FileID) error {
 	if !force {
-		return nil
+		return change()
 	}
-	_, err := metadata.Execute(l.Clone(), metadata.Header{}, command)
-	if _, isConflict := errors.AsType[*metadata.ConflictError](err); isConflict || metadata.IsTemporary(err) {
-		return nil
+	unlock, err := l.LockSnapshots(ctx, images...)
+	if err != nil {
+		return err
 	}
-	return err
+	defer unlock()
+	_, err = metadata.Execute(l.Clone(), metadata.Header{}, command)
+	if _, isConflict := errors.AsType[*metadata.ConflictError](err); err != nil && !isConflict && !metadata.IsTemporary(err) {
+		return err
+	}
+	return change()
 }
 
 func (l leader) revokeAttachments(ctx context.Context, file metadata.File) error {
@@ -129,14 +134,14 @@ func (l leader) createImage(ctx context.Context, request admin.CreateImageReques
 }
 
 func (l leader) deleteImage(ctx context.Context, request admin.DeleteImageRequest) error {
-	if _, err := l.lookupImage(request.Name); err != nil {
+	file, err := l.lookupImage(request.Name)
+	if err != nil {
 		return err
 	}
 	command := metadata.Remove{Directory: metadata.RootID, Name: request.Name, Force: request.Force}
-	if err := checkForcedCommand(l, request.Force, command); err != nil {
-		return err
-	}
-	return l.changeUnusedImage(ctx, request.Name, request.Force, func() error { return coordinator.ProposeEffect(ctx, l.Coordinator, command) })
+	return runIfAccepted(ctx, l, request.Force, command, func() error {
+		return l.changeUnusedImage(ctx, request.Name, request.Force, func() error { return coordinator.ProposeEffect(ctx, l.Coordinator, command) })
+	}, file.ID)
 }
 
 // checkNotInUse succeeds if name does not exist.
@@ -171,8 +176,8 @@ func (l leader) resizeImage(ctx context.Context, request admin.ResizeImageReques
 	}
 	if request.SizeBytes >= file.Size || request.SizeBytes%base.BlockSize != 0 {
 		err = resize()
-	} else if err = cmp.Or(l.checkShrink(ctx, file, request), checkForcedCommand(l, force, command)); err == nil {
-		err = l.changeUnusedImage(ctx, request.Name, force, resize)
+	} else if err = l.checkShrink(ctx, file, request); err == nil {
+		err = runIfAccepted(ctx, l, force, command, func() error { return l.changeUnusedImage(ctx, request.Name, force, resize) }, file.ID)
 	}
 	l.ReportChange(file.ID)
 	if err != nil {
@@ -197,7 +202,8 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 	if err := cmp.Or(err, l.checkNewImageName(request.NewName)); err != nil {
 		return err
 	}
-	if _, err := l.lookupImage(request.NewName); err == nil && !request.Overwrite && request.NewName != request.Name {
+	target, err := l.lookupImage(request.NewName)
+	if err == nil && !request.Overwrite && request.NewName != request.Name {
 		return explainExistingImage(metadata.ErrExists, request.NewName)
 	}
 	force := request.Force && request.NewName != request.Name
@@ -206,12 +212,14 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		TargetDirectory: metadata.RootID, TargetName: request.NewName,
 		NoReplace: !request.Overwrite, Force: force, InheritsSettings: strings.HasPrefix(request.Name, admin.ImportPrefix),
 	}
-	if err := checkForcedCommand(l, force, command); err != nil {
-		return explainExistingImage(err, request.NewName)
-	}
+	err = runIfAccepted(ctx, l, force, command, func() error { return l.renameUnusedImage(ctx, source, command) }, source.ID, cmp.Or(target.ID, source.ID))
+	return explainExistingImage(err, request.NewName)
+}
+
+func (l leader) renameUnusedImage(ctx context.Context, source metadata.File, command metadata.Rename) error {
 	l.ReleaseEndedUsers(ctx, source.ID) // The readers of its snapshots refuse only the rename itself.
 	// A guest reconnects to its image by name.
-	err = l.changeUnusedImage(ctx, request.Name, force, func() error { return nil })
+	err := l.changeUnusedImage(ctx, command.SourceName, command.Force, func() error { return nil })
 	if err != nil {
 		return err
 	}
@@ -221,9 +229,7 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 			return err
 		}
 	}
-	return l.changeUnusedImage(ctx, request.NewName, force, func() error {
-		return explainExistingImage(coordinator.ProposeEffect(ctx, l.Coordinator, command), request.NewName)
-	})
+	return l.changeUnusedImage(ctx, command.TargetName, command.Force, func() error { return coordinator.ProposeEffect(ctx, l.Coordinator, command) })
 }
 
 func (l leader) moveImage(ctx context.Context, request admin.MoveImageRequest) error {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/replication"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 func (l leader) describeServers() []admin.Server {
@@ -36,7 +38,9 @@ func (l leader) addServer(ctx context.Context, peer config.Peer) error {
 	if err != nil {
 		return err
 	}
-	return l.Units.WaitForWitnesses(ctx) // A sole server that returns on a disk from before the addition asks no other server.
+	wait.Sleep(ctx, companion.ServerListLifetime+2*companion.HeartbeatInterval) // The hosts' former lists may name only servers that are removed next.
+	// A sole server that returns on a disk from before the addition asks no other server.
+	return l.Units.WaitForWitnesses(ctx)
 }
 
 func (l leader) removeServer(ctx context.Context, request admin.NameRequest) error {

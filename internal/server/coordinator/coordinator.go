@@ -91,7 +91,9 @@ type Coordinator struct {
 	queue      rangelock.Table[string]
 	holds      rangelock.Table[string]
 	layerLocks rangelock.Table[string]
-	fenceCalls singleflight.Group
+	// snapshotLocks precede layerLocks.
+	snapshotLocks rangelock.Table[string]
+	fenceCalls    singleflight.Group
 	// relocationSlots bounds the memory of concurrent copies.
 	relocationSlots *semaphore.Weighted
 

@@ -60,15 +60,24 @@ func (c *Coordinator) checkSnapshotsEnabled() (err error) {
 
 // lockLayers takes the layer locks of images, in the order of their ids.
 func (c *Coordinator) lockLayers(ctx context.Context, images ...base.FileID) (unlock func(), err error) {
+	return lockFiles(ctx, &c.layerLocks, images)
+}
+
+// LockSnapshots waits for the snapshots of images that are being taken, and delays later ones until unlock.
+func (c *Coordinator) LockSnapshots(ctx context.Context, images ...base.FileID) (unlock func(), err error) {
+	return lockFiles(ctx, &c.snapshotLocks, images)
+}
+
+func lockFiles(ctx context.Context, table *rangelock.Table[string], images []base.FileID) (unlock func(), err error) {
 	var locks []*rangelock.Lock[string]
 	unlock = func() {
 		for _, lock := range locks {
-			c.layerLocks.Release(lock)
+			table.Release(lock)
 		}
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(images))) {
 		lock := &rangelock.Lock[string]{File: id, Range: base.WholeFile(), IsExclusive: true}
-		if err := c.layerLocks.Acquire(ctx, lock); err != nil {
+		if err := table.Acquire(ctx, lock); err != nil {
 			unlock()
 			return nil, err
 		}

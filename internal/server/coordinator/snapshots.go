@@ -30,6 +30,11 @@ func (c *Coordinator) CreateSnapshots(ctx context.Context, specs []metadata.Snap
 	for _, spec := range specs {
 		images = append(images, spec.Image)
 	}
+	unlockSnapshots, err := c.LockSnapshots(ctx, images...)
+	if err != nil {
+		return err
+	}
+	defer unlockSnapshots()
 	unlock, err := c.lockLayers(ctx, images...)
 	if err != nil {
 		return err
