@@ -84,13 +84,14 @@ func (s *State) updateSlotsOf(unit Unit) error {
 			return fmt.Errorf("slot %q is %w by unit %d", slot.Name, ErrInUse, slot.Unit)
 		}
 	}
-	s.assignSlots(unit)
+	s.assignSlots(unit, unit.Mirror.Epoch)
 	return nil
 }
 
 // restoreSlotsOf records the replicas that a restore has found. If those have an old disk, any retired copy may be newer.
 func (s *State) restoreSlotsOf(unit Unit, isOld bool) {
-	s.assignSlots(unit)
+	restored, _ := s.units.Get(unit.ID)
+	s.assignSlots(unit, restored.Mirror.Epoch+1) // A slot may have left in any later epoch.
 	for _, slot := range s.replicaSlots.Values() {
 		if isOld && slot.IsReplacedIn(unit.ID) {
 			slot.RetirementEpoch = 0
@@ -99,7 +100,7 @@ func (s *State) restoreSlotsOf(unit Unit, isOld bool) {
 	}
 }
 
-func (s *State) assignSlots(unit Unit) {
+func (s *State) assignSlots(unit Unit, retirementEpoch base.Epoch) {
 	for _, slot := range s.replicaSlots.Values() {
 		index := slices.IndexFunc(unit.Replicas, func(replica Replica) bool { return replica.Name == slot.Name && !unit.ThirdParty })
 		switch {
@@ -109,7 +110,7 @@ func (s *State) assignSlots(unit Unit) {
 			}
 			slot.Replica, slot.State, slot.Unit, slot.RetirementEpoch = unit.Replicas[index], SlotAssigned, unit.ID, 0
 		case slot.State == SlotAssigned && slot.Unit == unit.ID:
-			slot.State, slot.FirstRetirementEpoch = SlotRetired, cmp.Or(slot.FirstRetirementEpoch, unit.Mirror.Epoch)
+			slot.State, slot.FirstRetirementEpoch = SlotRetired, cmp.Or(slot.FirstRetirementEpoch, retirementEpoch)
 		default:
 			continue
 		}

@@ -1,6 +1,10 @@
 package metadata
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fencefs/fencefs/internal/base"
+)
 
 // newSlotFixture returns a synchronized pair on the machines a and b, and free slots on c and d. Each slot has its machine's name.
 func newSlotFixture(t *testing.T) (*fixture, Unit) {
@@ -86,4 +90,12 @@ func TestOptionalEpochLeavesNoOnlyCopyOnAFailedDisk(t *testing.T) {
 	requireError(f, command, ErrInUse)
 	command.IsOptional = false
 	mustApply(f, command)
+}
+
+func TestRestoreDatesARetirementFromTheRestoredEpoch(t *testing.T) {
+	f, unit := newSlotFixture(t)
+	replacement, _ := f.FindSlot("c")
+	f.resumeUnit(unit, []Replica{unit.Replicas[0], replacement.Replica}, base.ReplicaSet{Epoch: unit.Mirror.Epoch + 1000}, false, RestoredWitnesses{})
+	retired, _ := f.FindSlot("b")
+	requireEqual(f, "first retirement", retired.FirstRetirementEpoch, unit.Mirror.Epoch+1)
 }

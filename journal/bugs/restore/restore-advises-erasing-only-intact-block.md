@@ -1,4 +1,4 @@
-# After a restore, `status` advises erasing the only intact copy of a block (open)
+# After a restore, `status` advises erasing the only intact copy of a block
 
 Found by a model tester.
 
@@ -7,4 +7,6 @@ The archive alone is enough, for about 10 s after the replacement.
 
 **Cause.** `restoreSlotsOf` records the restore's epoch as the slot's `FirstRetirementEpoch`. `mayHaveLostBlock` then takes the failed copy for an earlier one.
 
-**Test.** The script `restore_advises_erasing_only_intact_block`.
+**Fix.** A restore dates the retirement to the first epoch after the restored state. At worst a slot is kept longer.
+
+**Test.** `TestRestoreDatesARetirementFromTheRestoredEpoch`, and the script `restore_advises_erasing_only_intact_block`.
