@@ -1,0 +1,9 @@
+# A removed slot cannot return to repair a block (open)
+
+Found by a model tester.
+
+**Symptom.** The repair of [a corrupt block](../../../docs/healing.md#corrupt-blocks) from a removed replica failed at `unit add-replica`, because healing had assigned that slot. The block stayed unreadable, and the unit had one copy.
+
+**Cause.** `unit add-replica` takes the unit from the description, which has only a slot's first one.
+
+**Test.** The script `removed_slot_cannot_return_to_repair_block`.
