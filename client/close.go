@@ -120,11 +120,22 @@ func (n *inode) closeFile(request *Request) error {
 // transient: any other means that the server no longer has the state.
 func (f *File) closeOnServer(e *session.Epoch) error {
 	n := f.inode
+	// The servers keep a lost open without an attachment until its owner opens the file again.
+	outlivesSession := f.kind == kindUnattached && f.session != nil
+	if outlivesSession && f.session != e.Server {
+		if stateID, err := e.Server.Open(n.client.lifetime, n.id, f.owner, true); retry.IsTransient(err) {
+			return err
+		} else if err == nil {
+			n.mutex.Lock()
+			f.recordStateID(e.Server, stateID)
+			n.mutex.Unlock()
+		}
+	}
 	if f.session == e.Server {
 		if err := f.recordDeferredHandoff(e); err != nil {
 			return err
 		}
-		if err := e.Server.Close(n.client.lifetime, n.id, f.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) {
+		if err := e.Server.Close(n.client.lifetime, n.id, f.stateID); nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) || outlivesSession && errors.Is(err, nfsclient.ErrSessionExpired) {
 			return err
 		}
 		n.mutex.Lock()

@@ -162,6 +162,7 @@ func (m *Manager) sendRanges(key base.Key, extents []base.Extent, send func(cont
 	ctx := m.leader.Context()
 	var unitErrors []error
 	for id, ranges := range groupByUnit(extents) {
+		timeout := requestTimeout
 		_, err := m.waitForLink(ctx, id, func(l *link, unit metadata.Unit) bool {
 			primary := l.findServingPrimary(unit)
 			if primary == nil {
@@ -170,7 +171,7 @@ func (m *Manager) sendRanges(key base.Key, extents []base.Extent, send func(cont
 			primary.requestMutex.Lock()
 			defer primary.requestMutex.Unlock()
 			for _, batch := range splitWritableRanges([]control.KeyRanges{{Key: key, Ranges: ranges}}, maxRangesPerRequest) {
-				err := send(primary.client, ctx, batch)
+				err := primary.callWithRisingTimeout(ctx, &timeout, func(client control.Client, ctx context.Context) error { return send(client, ctx, batch) })
 				if err != nil {
 					l.logFailure(ctx, "cannot change the writable ranges of a stock client", err)
 					return false

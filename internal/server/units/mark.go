@@ -59,10 +59,11 @@ type swapQueue struct {
 	startTime atomic.Pointer[time.Time]
 	// verifiedMark is the latest mark of the unit that is known to be in the log.
 	verifiedMark atomic.Pointer[base.Mark]
+	timeout      time.Duration // Of the next attempt. Only keepMark uses it.
 }
 
 func newSwapQueue() *swapQueue {
-	q := &swapQueue{wake: make(chan struct{}, 1)}
+	q := &swapQueue{wake: make(chan struct{}, 1), timeout: requestTimeout}
 	q.verifiedMark.Store(&base.Mark{})
 	return q
 }
@@ -138,10 +139,13 @@ func (l *link) attemptSwap(ctx context.Context) bool {
 	}
 	ctx, cancel := l.cancelUnless(ctx, func(current metadata.Unit) bool { return current.GetPrimary() == unit.GetPrimary() })
 	defer cancel()
-	err = l.swapMark(ctx, primary.client, *l.swaps.verifiedMark.Load())
-	if errors.Is(err, control.ErrOutOfOrder) {
-		err = l.swapCurrentMark(ctx, unit, primary.client)
-	}
+	err = primary.callWithRisingTimeout(ctx, &l.swaps.timeout, func(client control.Client, ctx context.Context) error {
+		err := l.swapMark(ctx, client, *l.swaps.verifiedMark.Load())
+		if errors.Is(err, control.ErrOutOfOrder) {
+			err = l.swapCurrentMark(ctx, unit, client)
+		}
+		return err
+	})
 	l.logFailure(ctx, "cannot swap the unit's mark", err)
 	return err == nil
 }

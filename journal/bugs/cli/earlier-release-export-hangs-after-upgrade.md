@@ -6,4 +6,6 @@ Found by a model tester.
 
 **Cause.** The servers refuse the command's data client, and `client.Dial` repeats that attempt without a limit.
 
+**Remedy.** The repetition is in the earlier program, so the changelog now has the step.
+
 **Test.** The script `earlier_release_export_hangs_after_upgrade`.
