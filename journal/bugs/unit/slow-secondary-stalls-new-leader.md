@@ -6,6 +6,6 @@ Found by a model tester. Release 0.4.0 recovered after 72 s.
 
 **Cause.** A swap of the unit's mark takes two syncs on each replica, but its request has a fixed timeout of 5 s. Each retry has a newer mark, and so needs those syncs again. A new leader's data session waits for a swap.
 
-**Fix.** The swap and the withdrawal of writable ranges use `callWithRisingTimeout`, as a reconciliation does. On such a disk each first costs an attempt of 5 s.
+**Fix.** The swap and the withdrawal of writable ranges use `callWithRisingTimeout`, as a reconciliation does. Each first costs an attempt of 5 s, and the write in the script still takes 69 s.
 
 **Test.** `test/reproductions/testdata/slow_secondary_stalls_new_leader.py`.
