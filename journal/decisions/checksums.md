@@ -45,7 +45,7 @@ What remains, for blocks that an earlier release wrote:
   The header of a write that the cleaner has not moved would date some blocks. That needs a counter at which the peer last had everything, and a new message; it was not built.
 - While the primary runs 0.4.0, a secondary that cannot read its copy keeps it if the CRCs are equal.
 - The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
-- If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more. Beyond that it needs a hint: the sweep notes each overwritten block in `keyed-blocks`, and a mirror's stored checksums serve too. A power loss can drop the last bits of that file.
+- If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more. Beyond that it needs a hint: the sweep notes each overwritten block in `keyed-blocks`, and a mirror's stored checksums serve too.
   Rehashing a region at its first overwrite was rejected, because each random write after the upgrade would read 1 MiB.
 
 ## Other uses

@@ -8,6 +8,6 @@ Found by a model tester. It is a regression of the [keyed checksums](../../decis
 
 **Fix.** The sweep notes the blocks written since the upgrade in the file `keyed-blocks`. The rebuild tries that mix first, and the directory's digest verifies it.
 
-**Cost.** Only on such a store: four or five system calls for each swept page, and 32 bytes for each MiB. The file is not synced, so a power loss can leave a region that was first overwritten just before it without a hint.
+**Cost.** Only on such a store: one or two system calls for each swept page, and 32 bytes for each MiB. At first the file was [not synced](crash-drops-keyed-blocks-hint.md).
 
 **Test.** `TestUpgradedStoreRebuildsAPageWithBothFunctions`.

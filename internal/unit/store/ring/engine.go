@@ -41,6 +41,7 @@ type engine struct {
 	firstStaged position
 
 	home        home
+	keyedFile   keyedFile
 	reserve     spaceReserve
 	checkpoints checkpointer
 	sweeper     sweeper
@@ -200,7 +201,7 @@ func (e *engine) Close() error {
 
 // closeFiles also releases an engine that is partly open.
 func (e *engine) closeFiles() error {
-	err := errors.Join(closeFiles(e.listFiles()...), unmapBuffer(e.staging), unmapBuffer(e.destager.buffer))
+	err := errors.Join(closeFiles(append(e.listFiles(), e.keyedFile.deviceFile)...), unmapBuffer(e.staging), unmapBuffer(e.destager.buffer))
 	if e.directoryLock != nil {
 		err = errors.Join(err, e.directoryLock.Close())
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/crctrailer"
@@ -62,27 +63,56 @@ func TestLostTableIsRebuiltWithEitherFunction(t *testing.T) {
 	}
 }
 
+// saveStridedBlocks writes every stride-th block of the first region, with the checksum of key.
+func (s *simulatedStore) saveStridedBlocks(key datahash.Key, stride int) {
+	var record Record
+	for index := 0; index < BlocksPerRegion; index += stride {
+		data := newTrailedBlock(byte(index + stride))
+		record.Changes = append(record.Changes, Change{Kind: ChangeWrite, Block: BlockNumber(index), BlockCount: 1, Data: data, Checksum: ComputeBlockChecksum(key, data)})
+	}
+	require.NoError(s.t, s.Append(record))
+	syncStore(s.t, s)
+}
+
 // The upgrade finds the CRCs only in the log. Every second block is then overwritten, and another one damaged.
 func TestUpgradedStoreRebuildsAPageWithBothFunctions(t *testing.T) {
 	t.Parallel()
 	s := newSimulatedStore(t)
-	writeBlocks := func(key datahash.Key, stride int) {
-		var record Record
-		for index := 0; index < BlocksPerRegion; index += stride {
-			data := newTrailedBlock(byte(index + stride))
-			record.Changes = append(record.Changes, Change{Kind: ChangeWrite, Block: BlockNumber(index), BlockCount: 1, Data: data, Checksum: ComputeBlockChecksum(key, data)})
-		}
-		require.NoError(t, s.Append(record))
-		syncStore(t, s)
-	}
-	writeBlocks(datahash.NoKey, 1)
-	s.options.Directory = t.TempDir()
-	s.createKeyedFile()
-	writeBlocks(testKey, 2)
+	s.saveStridedBlocks(datahash.NoKey, 1)
+	s = s.reopen(s.disk.KillProcess())
+	s.saveStridedBlocks(testKey, 2)
 	s.destageAll()
 	s.damagePages(tableFileNames[:], zeroBytes)
 	s.disk.damageBlock(homeFileName, 3, zeroBytes)
 	require.Equal(t, slices.Equal(s.listCorruptBlocks(), []BlockNumber{3}), true)
+}
+
+// The process is killed, or loses power, at each sync of the first sweep after the upgrade. The page is lost at once, or after destaging and a power loss.
+func TestUpgradedStoreRebuildsAPageAfterAnyCrash(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveStridedBlocks(datahash.NoKey, 1)
+	s.destageAll()
+	s = s.reopen(s.disk.KillProcess())
+	s.saveStridedBlocks(testKey, 2)
+	var mutex sync.Mutex
+	var crashed []*SimulatedDisk
+	s.disk.callBeforeSync(func(string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashed = append(crashed, s.disk.KillProcess(), s.disk.applyCrash(dropBlock))
+	})
+	s.destageAll()
+	s.disk.SetAccessHook(nil)
+	for _, disk := range crashed {
+		destaged := s.reopen(disk.KillProcess())
+		destaged.destageAll()
+		for _, disk := range []*SimulatedDisk{disk, destaged.disk.applyCrash(dropBlock)} {
+			recovered := s.reopen(disk)
+			recovered.damagePages(tableFileNames[:], zeroBytes)
+			require.Equal(t, len(recovered.listCorruptBlocks()), 0)
+		}
+	}
 }
 
 func TestMirrorTellsWhichLostEntriesAreCRCs(t *testing.T) {

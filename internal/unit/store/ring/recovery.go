@@ -85,7 +85,7 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 	if err != nil {
 		return nil, errors.Join(err, e.closeFiles())
 	}
-	e.createKeyedFile()
+	e.logKeyedFileError(e.openKeyedFile())
 	return e, nil
 }
 

@@ -148,7 +148,6 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		rooted = page.getRootedPosition()
 	}
 	page.setRootedPosition(rooted)
-	e.recordKeyedBlocks(page, keys, segments)
 	page.restoreHoles(0, BlocksPerRegion, owner.getRecord(region))
 	var firstWrites blockSet
 	for _, key := range keys {
@@ -218,6 +217,7 @@ func (e *engine) finishSweep() error {
 	if err != nil {
 		return err
 	}
+	e.logKeyedFileError(e.recordKeyedBlocks())
 	e.checkpoints.mutex.Lock()
 	defer e.checkpoints.mutex.Unlock()
 	for _, group := range groups {

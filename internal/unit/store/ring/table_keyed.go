@@ -1,79 +1,108 @@
 package ring
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"io"
-	"os"
-	"path/filepath"
+
+	"golang.org/x/sys/unix"
 )
 
 // A store of release 0.4.0 mixes CRCs with keyed checksums, and a lost page can be rebuilt only if each block's function is known.
 // Its file keyedFileName has the log's head at the upgrade, and then a blockSet of the blocks written since, for each region.
-// That is only a hint for a candidate that the digest verifies, so the file has no checksum and no sync, and errors are ignored.
+// That is only a hint for a candidate that the digest verifies, so the file has no checksum, and its errors do not fail the store.
 const (
 	keyedFileName   = "keyed-blocks"
 	keyedHeaderSize = 8
 	blockSetSize    = BlocksPerRegion / 8
 )
 
-// accessKeyedFile calls access with that file, if the store has one.
-func (e *engine) accessKeyedFile(flags int, access func(*os.File) error) {
-	if !e.options.Hasher.HasCRCBlocks() || e.options.Directory == "" {
-		return
-	}
-	if file, err := os.OpenFile(filepath.Join(e.options.Directory, keyedFileName), flags, 0o600); err == nil {
-		_ = errors.Join(access(file), file.Close())
-	}
+// keyedFile is constant after Open. Its deviceFile is nil if the store has none.
+type keyedFile struct {
+	deviceFile
+	upgradePosition position
 }
 
-// createKeyedFile follows a recovery. It has an effect only at the first one after the upgrade.
-func (e *engine) createKeyedFile() {
-	e.accessKeyedFile(os.O_WRONLY|os.O_CREATE|os.O_EXCL, func(file *os.File) error { return binary.Write(file, byteOrder, uint64(e.log.head)) })
+// openKeyedFile follows a recovery. The first one after the upgrade makes the header durable.
+func (e *engine) openKeyedFile() error {
+	if !e.options.Hasher.HasCRCBlocks() || e.log.head == 0 {
+		return nil
+	}
+	file, err := openSparseFile(e.device, keyedFileName, unix.O_CREAT, getKeyedSetOffset(BlockNumber(e.options.Size/blockSize-1).region()+1))
+	if err != nil {
+		return err
+	}
+	header := make([]byte, keyedHeaderSize)
+	if err = file.readAt(header, 0); err == nil && byteOrder.Uint64(header) == 0 {
+		byteOrder.PutUint64(header, uint64(e.log.head))
+		err = errors.Join(file.writeAt(header, 0), file.sync())
+	}
+	if err != nil {
+		return errors.Join(err, file.close())
+	}
+	e.keyedFile = keyedFile{file, position(byteOrder.Uint64(header))}
+	return nil
+}
+
+func (e *engine) logKeyedFileError(err error) {
+	if err != nil {
+		e.options.Logger.Warn("cannot record which blocks have been written since the upgrade", "file", keyedFileName, "error", err)
+	}
 }
 
 func getKeyedSetOffset(region regionNumber) int64 {
 	return keyedHeaderSize + int64(region)*blockSetSize
 }
 
-// readKeyedSet returns the empty set for a region beyond the end of file.
-func readKeyedSet(file *os.File, region regionNumber) (keyed blockSet) {
-	_ = binary.Read(io.NewSectionReader(file, getKeyedSetOffset(region), blockSetSize), byteOrder, keyed[:])
+// readSet returns the empty set for an unreadable one.
+func (f keyedFile) readSet(region regionNumber) (keyed blockSet) {
+	var encoded [blockSetSize]byte
+	if f.deviceFile != nil && f.readAt(encoded[:], getKeyedSetOffset(region)) == nil {
+		_, _ = binary.Decode(encoded[:], byteOrder, keyed[:]) // The sizes are equal.
+	}
 	return keyed
 }
 
-// recordKeyedBlocks precedes the application of keys to page. A change that keeps the checksum is a relocation.
-func (e *engine) recordKeyedBlocks(page tablePage, keys []sweepKey, segments segmentList) {
-	e.accessKeyedFile(os.O_RDWR, func(file *os.File) error {
-		var upgradePosition uint64
-		if err := binary.Read(file, byteOrder, &upgradePosition); err != nil {
-			return err
-		}
-		region := keys[0].region()
-		stored := readKeyedSet(file, region)
+// recordKeyedBlocks durably adds the writes of the sweep. It follows the sync of the directory, because the earlier records
+// need the earlier sets, and it precedes the cursor swept, because until then the log gives a rebuild those checksums.
+// A relocated block counts too, as only one with a keyed checksum is appended again.
+func (e *engine) recordKeyedBlocks() (err error) {
+	s, file, hasWrites := &e.sweeper, e.keyedFile, false
+	_, segments := e.getLogSnapshot()
+	lastPage, dirtyCount := int64(-1), 0
+	for keys := s.keys; len(keys) > 0 && file.deviceFile != nil; keys = keys[countRegionKeys(keys, 1):] {
+		stored := file.readSet(keys[0].region())
 		keyed := stored
-		for _, key := range keys {
-			p := e.sweeper.start + key.distance()
-			change := segments.getEntry(p)
-			if index := change.block().indexInRegion(); uint64(p) >= upgradePosition && change.kind() == ChangeWrite && change.checksum != page.getVersion(index).checksum {
-				keyed.addBlock(index)
+		for _, key := range keys[:countRegionKeys(keys, 1)] {
+			p := s.start + key.distance()
+			if change := segments.getEntry(p); p >= file.upgradePosition && change.kind() == ChangeWrite {
+				keyed.addBlock(change.block().indexInRegion())
+				hasWrites = true // A killed process may have left the set unsynced.
 			}
 		}
 		if keyed == stored {
-			return nil
+			continue
 		}
-		return binary.Write(io.NewOffsetWriter(file, getKeyedSetOffset(region)), byteOrder, keyed[:])
-	})
+		offset := getKeyedSetOffset(keys[0].region())
+		if page := offset / blockSize; page != lastPage {
+			if lastPage, dirtyCount = page, dirtyCount+1; dirtyCount > e.limitStepSize(&s.limit, e.selectBatchSize()) {
+				err, dirtyCount = cmp.Or(err, file.writeBack()), 1
+			}
+		}
+		encoded, _ := binary.Append(nil, byteOrder, keyed[:]) // The type has a fixed size.
+		err = cmp.Or(err, file.writeAt(encoded, offset))
+	}
+	if hasWrites {
+		err = errors.Join(err, file.sync())
+	}
+	return err
 }
 
 // mixLikeKeyedFile returns crcs with the checksums of keyed for the blocks of region that were written since the upgrade.
 func (e *engine) mixLikeKeyedFile(region regionNumber, keyed *candidateChecksums, crcs candidateChecksums) *candidateChecksums {
-	e.accessKeyedFile(os.O_RDONLY, func(file *os.File) error {
-		written := readKeyedSet(file, region)
-		for first, count := range written.listRuns() {
-			copy(crcs.regionChecksums[first:], keyed.regionChecksums[first:][:count])
-		}
-		return nil
-	})
+	written := e.keyedFile.readSet(region)
+	for first, count := range written.listRuns() {
+		copy(crcs.regionChecksums[first:], keyed.regionChecksums[first:][:count])
+	}
 	return &crcs
 }
