@@ -37,6 +37,8 @@ type testReplica struct {
 	stop         func()
 	// beforeRead and beforeWrite fail an access by returning an error.
 	beforeRead, beforeWrite atomic.Pointer[func(base.DeviceRange) error]
+	// beforeDeallocate observes the holes in the records of a primary.
+	beforeDeallocate atomic.Pointer[func(base.DeviceRange)]
 	// beforeNextMatch runs once, in the next MatchesChecksum.
 	beforeNextMatch atomic.Pointer[func()]
 	commonCounter   atomic.Uint64

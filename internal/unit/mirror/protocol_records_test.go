@@ -53,6 +53,9 @@ func (l hookedRecordLog) ReadVersions(buffer []byte, first ring.BlockNumber, ver
 
 func (l hookedRecordLog) AppendRecord(record ring.Record) error {
 	for _, change := range record.Changes {
+		if hook := l.replica.beforeDeallocate.Load(); hook != nil && change.Kind == ring.ChangeDeallocate {
+			(*hook)(store.GetChangeRange(change))
+		}
 		if hook := l.replica.beforeWrite.Load(); hook != nil && change.Kind == ring.ChangeWrite {
 			if err := (*hook)(store.GetChangeRange(change)); err != nil {
 				return err
@@ -289,6 +292,24 @@ func TestCatchUpFreesStaleDataFirst(t *testing.T) {
 	}))
 	p.synchronize()
 	p.secondary.requireValue(current, 2)
+}
+
+// The first hole is in a region that the secondary has never had, so its change number needs space there.
+func TestCatchUpSendsHolesThatNeedSpaceAfterThoseThatFreeIt(t *testing.T) {
+	stale, hole := newBlockRange(8192, 1), newBlockRange(0, 1)
+	p := startSynchronizedRingPair(t, stale)
+	p.continueAlone()
+	p.primary.saveRange(hole, 2)
+	require.NoError(t, errors.Join(p.primary.volume.Deallocate(hole), p.primary.volume.Deallocate(stale)))
+	p.secondary.beforeDeallocate.Store(new(func(extent base.DeviceRange) {
+		if extent == hole && p.secondary.hasValue(stale, 1) {
+			t.Error("the secondary got a hole that needs space before it had freed its stale data")
+		}
+	}))
+	p.synchronize()
+	var expected, actual [1]ring.Change
+	require.NoError(t, errors.Join(p.primary.GetRecordLog().ReadVersions(nil, 0, expected[:]), p.secondary.GetRecordLog().ReadVersions(nil, 0, actual[:])))
+	require.Equal(t, actual[0].Number, expected[0].Number)
 }
 
 func TestCatchUpRetriesAnUnreadableBlock(t *testing.T) {

@@ -78,7 +78,7 @@ func TestFlippedBitInAnyFileNeverGivesWrongData(t *testing.T) {
 		entries, err := os.ReadDir(root)
 		require.NoError(t, err)
 		for _, entry := range entries {
-			if entry.Name() == "reserve" { // It has no content.
+			if entry.Name() == "reserve" || entry.Name() == "cluster" { // They have no content.
 				continue
 			}
 			for range 4 {

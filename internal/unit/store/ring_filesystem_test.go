@@ -57,6 +57,31 @@ func TestRingsThatFillOneFileSystemAcceptOverwrites(t *testing.T) {
 	}
 }
 
+func TestRingThatScatteredWritesFillAcceptsOverwritesWithLargeClusters(t *testing.T) {
+	t.Parallel()
+	for _, mkfsCommand := range []string{"mkfs.ext4 -q -m0 -b4096 -O bigalloc -C 65536", "mkfs.xfs -q -d extszinherit=256"} {
+		t.Run(mkfsCommand, func(t *testing.T) {
+			t.Parallel()
+			options := mountFileSystem(t, mkfsCommand)
+			options.Engine = EngineRing
+			withStore(t, options, func(store Store) {
+				const stride = 24 * blockSize
+				data, end := make([]byte, regionSize), base.DeviceOffset(0)
+				err := store.Write(data, 0)
+				for ; err == nil; end += stride {
+					err = store.Write(data[:blockSize], end)
+				}
+				require.ErrorIs(t, err, ErrNoSpace)
+				for range 48 { // More than the log holds.
+					require.NoError(t, store.Write(data, 0))
+				}
+				require.NoError(t, store.Deallocate(base.DeviceRange{End: end}))
+				require.NoError(t, store.Write(data, end))
+			})
+		})
+	}
+}
+
 func TestRingWhoseManifestHasLostItsLastWriteKeepsItsData(t *testing.T) {
 	t.Parallel()
 	options, extent := Options{Directory: t.TempDir(), Size: regionSize, Engine: EngineRing}, base.DeviceRange{End: blockSize}

@@ -21,6 +21,9 @@ type Receiver struct {
 	ShouldInvalidate func(block base.DeviceRange, checksum uint32) (bool, error)
 
 	changes []ring.Change // Reused for each record.
+	// isAttached is set by the first numbered record. Before it come only the holes of Sender.sendHoles, which the pass sends again.
+	// That record is never dropped, because the stream has no backlog then.
+	isAttached bool
 }
 
 // ApplyRecord appends a stream.TypeRecord. The calls are made one at a time, in the order of the stream.
@@ -29,12 +32,17 @@ func (r *Receiver) ApplyRecord(message *stream.Message) error {
 	if err != nil {
 		return err
 	}
-	r.changes = record.Changes
+	r.changes, r.isAttached = record.Changes, r.isAttached || record.Sequence > 0
 	accepted := record.Changes[:0]
 	for _, change := range record.Changes {
 		isAccepted := true
 		if change.Kind == ring.ChangeInvalidate {
 			if isAccepted, err = r.ShouldInvalidate(store.GetChangeRange(change), uint32(change.Checksum)); err != nil {
+				return err
+			}
+		}
+		if change.Kind == ring.ChangeDeallocate && !r.isAttached {
+			if isAccepted, err = r.hasData(store.GetChangeRange(change)); err != nil {
 				return err
 			}
 		}
@@ -49,6 +57,12 @@ func (r *Receiver) ApplyRecord(message *stream.Message) error {
 	}
 	record.Changes = accepted
 	return r.Log.AppendRecord(record)
+}
+
+// hasData reports whether a deallocation of extent, which lies in one region, frees space. Any other can need space, for its change number.
+func (r *Receiver) hasData(extent base.DeviceRange) (bool, error) {
+	first, err := r.Store.AllocationStatus(extent)
+	return first.IsAllocated || first.Length < extent.Length(), err
 }
 
 // replaceCRC returns the store's own checksum for a write that has a CRC-32C.

@@ -11,7 +11,7 @@ import (
 const (
 	// stagingSlotCount bounds the slots that are not yet durable.
 	stagingSlotCount = 4 * slotsPerSegment
-	// counterSlotCount slots are left to records without changes, so that flushes continue while a full log refuses writes.
+	// counterSlotCount slots are left to records without changes, so that flushes continue while writes wait for a full log.
 	counterSlotCount = 256
 )
 
@@ -19,6 +19,9 @@ func (e *engine) Append(record Record) error {
 	err := record.validate(e.options.Size)
 	if err == nil {
 		err = e.lockWithSpace(record.Changes)
+	}
+	if len(record.Changes) == 0 && errors.Is(err, ErrNoSpace) {
+		return e.saveHead(record.Head)
 	}
 	if err != nil {
 		return err
@@ -30,7 +33,7 @@ func (e *engine) Append(record Record) error {
 
 // appendRecordLocked requires space for record in the log and in the reserve.
 func (e *engine) appendRecordLocked(record Record) {
-	head := Head{max(e.appendedHead.Sequence, record.Sequence), max(e.appendedHead.FlushCounter, record.FlushCounter)}
+	head := e.appendedHead.raise(record.Head)
 	if e.log.head-e.log.sealed+position(len(record.Changes)) > 1+maxFrameEntries {
 		e.sealFrame(frameEndsRecord)
 	}
@@ -160,7 +163,7 @@ func (e *engine) lockWithSlots(changeCount int) error {
 	slotCount := countNeededSlots(changeCount)
 	e.mutex.Lock()
 	for e.failure == nil && e.log.head+slotCount > min(e.log.limit, e.log.durable+stagingSlotCount) {
-		if changeCount > 0 && e.reserve.isExhausted.Load() && e.log.head+slotCount > e.log.limit {
+		if e.reserve.isExhausted.Load() && e.log.head+slotCount > e.log.limit {
 			e.mutex.Unlock()
 			return fmt.Errorf("the log is full, and its blocks have no space at home: %w", ErrNoSpace)
 		}

@@ -162,11 +162,12 @@ func (e *engine) writeCheckpointLocked(change func(*checkpointHeader)) error {
 	next.Mirrored = Sequence(e.mirroredSequence.Load())
 
 	e.mutex.Lock()
+	next.DurableHead = e.durableHead
 	if change != nil {
 		change(&next.checkpointHeader)
 	}
 	e.log.checkInvariants()
-	next.Incarnation, next.Size, next.DurableHead = e.incarnation, e.options.Size, e.durableHead
+	next.Incarnation, next.Size = e.incarnation, e.options.Size
 	next.Tail, next.Swept, next.Durable, next.SweepPlan = e.log.tail, e.log.swept, e.log.durable, e.sweepPlan
 	segments, limit, err := e.log.segments, e.log.segments.end(), e.failure
 	if !hasRule(ruleCheckpointBeforeReuse) {
@@ -189,6 +190,9 @@ func (e *engine) writeCheckpointLocked(change func(*checkpointHeader)) error {
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	for _, head := range []*Head{&e.appendedHead, &e.sealedHead, &e.durableHead} { // See saveHead.
+		*head = head.raise(next.DurableHead)
+	}
 	if limit > e.log.limit {
 		e.log.limit = limit
 		e.spaceFreed.Broadcast()

@@ -20,6 +20,7 @@ type device interface {
 	writeBatch(transfers []transfer)
 	syncDirectory() error
 	measureAvailableBytes() uint64
+	measureClusterSize() (int64, error)
 	// isMapped reports whether getMemory works, and a store to that memory is as durable as it will ever be.
 	isMapped() bool
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,25 +46,71 @@ type aioEvent struct {
 }
 
 type aioContext struct {
-	id       uintptr // 0 until its first use.
+	id       uintptr
 	requests [aioQueueDepth]aioRequest
 	pointers [aioQueueDepth]*aioRequest
 	events   [aioQueueDepth]aioEvent
 }
 
-// aioContexts last as long as the process, because destroying one takes an RCU grace period.
-var aioContexts = func() chan *aioContext {
-	contexts := make(chan *aioContext, aioContextCount)
-	for range aioContextCount {
-		contexts <- new(aioContext)
+// aioPool has up to aioContextCount contexts. They last as long as the process, because destroying one takes an RCU grace period.
+type aioPool struct {
+	setUp func(id *uintptr) error
+	idle  chan *aioContext
+
+	mutex sync.Mutex
+	count int
+}
+
+var aioContexts = &aioPool{setUp: setUpAIOContext, idle: make(chan *aioContext, aioContextCount)}
+
+func setUpAIOContext(id *uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioQueueDepth, uintptr(unsafe.Pointer(id)), 0); errno != 0 {
+		return os.NewSyscallError("io_setup (limited by the sysctl fs.aio-max-nr)", errno)
 	}
-	return contexts
-}()
+	return nil
+}
+
+// growTo creates a context, unless the pool has maxCount. It returns nil without one.
+func (p *aioPool) growTo(maxCount int) (*aioContext, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.count >= maxCount {
+		return nil, nil
+	}
+	context := new(aioContext)
+	if err := p.setUp(&context.id); err != nil {
+		return nil, err
+	}
+	p.count++
+	return context, nil
+}
+
+// reserveContext makes sure that the pool has a context, so that no batch fails for the lack of one.
+func (p *aioPool) reserveContext() error {
+	context, err := p.growTo(1)
+	if context != nil {
+		p.idle <- context
+	}
+	return err
+}
+
+// takeContext follows reserveContext. At the limit of the pool or of the machine, it waits for an idle context.
+func (p *aioPool) takeContext() *aioContext {
+	select {
+	case context := <-p.idle:
+		return context
+	default:
+	}
+	if context, _ := p.growTo(aioContextCount); context != nil {
+		return context
+	}
+	return <-p.idle
+}
 
 // runAsynchronously returns once every transfer has completed or failed.
 func runAsynchronously(transfers []transfer, opcode aioOpcode) {
-	context := <-aioContexts
-	defer func() { aioContexts <- context }()
+	context := aioContexts.takeContext()
+	defer func() { aioContexts.idle <- context }()
 	for nextIndex, inFlightCount := 0, 0; nextIndex < len(transfers) || inFlightCount > 0; {
 		end := min(len(transfers), nextIndex+aioQueueDepth-inFlightCount)
 		count, err := context.submitRequests(transfers[:end], nextIndex, opcode)
@@ -81,12 +128,6 @@ func runAsynchronously(transfers []transfer, opcode aioOpcode) {
 func (c *aioContext) submitRequests(transfers []transfer, firstIndex int, opcode aioOpcode) (int, error) {
 	if firstIndex == len(transfers) {
 		return 0, nil
-	}
-	if c.id == 0 {
-		_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioQueueDepth, uintptr(unsafe.Pointer(&c.id)), 0)
-		if errno != 0 {
-			return 0, os.NewSyscallError("io_setup (limited by the sysctl fs.aio-max-nr)", errno)
-		}
 	}
 	for index, next := range transfers[firstIndex:] {
 		c.pointers[index] = &c.requests[index]

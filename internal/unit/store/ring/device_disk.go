@@ -19,6 +19,9 @@ type diskFile struct {
 func (diskDevice) isMapped() bool { return false }
 
 func (d diskDevice) openFile(name string, flags int, _ int64) (deviceFile, error) {
+	if err := aioContexts.reserveContext(); err != nil {
+		return nil, err
+	}
 	cached, err := d.openDescriptor(name, flags)
 	if err != nil {
 		return nil, err

@@ -194,6 +194,8 @@ func (*SimulatedDisk) writeBatch(transfers []transfer) {
 func (*SimulatedDisk) syncDirectory() error { return nil }
 func (*SimulatedDisk) isMapped() bool       { return false }
 
+func (*SimulatedDisk) measureClusterSize() (int64, error) { return blockSize, nil }
+
 func (d *SimulatedDisk) measureAvailableBytes() uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +24,25 @@ func TestInaccessibleMappingIsAnError(t *testing.T) {
 
 func TestExhaustedQuotaCountsAsAFullFileSystem(t *testing.T) {
 	require.ErrorIs(t, osFile{}.wrapError("fallocate", unix.EDQUOT), ErrNoSpace)
+}
+
+func TestBatchesShareAContextIfTheMachineHasNoMore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var setUpError error = unix.EAGAIN
+		pool := &aioPool{setUp: func(*uintptr) error { return setUpError }, idle: make(chan *aioContext, aioContextCount)}
+		require.ErrorIs(t, pool.reserveContext(), unix.EAGAIN)
+		setUpError = nil
+		require.NoError(t, pool.reserveContext())
+		setUpError = unix.EAGAIN
+		require.NoError(t, pool.reserveContext())
+		only, taken := pool.takeContext(), make(chan *aioContext, 1)
+		go func() { taken <- pool.takeContext() }()
+		synctest.Wait()
+		require.Equal(t, len(taken), 0)
+		pool.idle <- only
+		require.Equal(t, <-taken, only)
+	})
 }
 
 func TestLastBlockOfTheLargestStoreSurvivesARestart(t *testing.T) {

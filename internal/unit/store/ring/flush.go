@@ -118,7 +118,7 @@ func (e *engine) runFlusher() {
 			queue.commitEnded.Wait()
 		}
 		if err = e.failure; err == nil && end > e.log.durable {
-			e.log.durable, e.durableHead = end, head
+			e.log.durable, e.durableHead = end, e.durableHead.raise(head)
 			e.spaceFreed.Broadcast()
 		}
 		e.mutex.Unlock()

@@ -58,15 +58,15 @@ func (e *engine) runRound() (hasProgress bool, err error) {
 	return e.freeTail(size.upper)
 }
 
-// releaseSpace gives the file system some space of the log or of deallocated blocks. It reports false if there is none.
+// releaseSpace gives back some space of the log, of deallocated blocks, or of claims on clusters that may be allocated already. It reports false if there is none.
 func (e *engine) releaseSpace() bool {
 	e.recordRefusal()
 	e.destager.mutex.Lock()
 	defer e.destager.mutex.Unlock()
 	e.mutex.Lock()
-	count, hasDeallocations := len(e.log.segments.list), e.log.deallocatedBlockCount > 0
+	isReleasable := len(e.log.segments.list) > minSegmentCount || e.log.deallocatedBlockCount > 0 || len(e.reserve.claims.counts) > 0
 	e.mutex.Unlock()
-	if count == minSegmentCount && !hasDeallocations {
+	if !isReleasable {
 		return false
 	}
 	_, err := Sync(e)

@@ -80,6 +80,10 @@ func openEngine(options Options, source device, mode recoveryMode) (*engine, err
 		err = errors.Join(err, stagingError)
 	}
 	if err == nil {
+		clusterSize, clusterError := source.measureClusterSize()
+		if e.reserve.claims = newClusterClaims(clusterSize); clusterError != nil { // A full store must start.
+			options.Logger.Warn("cannot measure the cluster size of the file system", "assumed_size", clusterSize, "error", clusterError)
+		}
 		err = e.recoverState(mode)
 	}
 	if err != nil {

@@ -156,7 +156,7 @@ func (s *logScanner) scanNewFrames() error {
 			break
 		}
 		if frame.boundary == frameEndsRecord {
-			log.durable, s.durableHead = frame.end(), frame.head
+			log.durable, s.durableHead = frame.end(), s.durableHead.raise(frame.head)
 		}
 	}
 	return nil

@@ -39,6 +39,7 @@ type spaceReserve struct {
 	size int64
 	// pendingBytes is the cost of the changes that the sweep has not applied.
 	pendingBytes int64
+	claims       clusterClaims
 }
 
 // computeNeededSize returns the size that the reserve must have before changes that cost addedBytes.
@@ -49,22 +50,23 @@ func (r *spaceReserve) computeNeededSize(addedBytes int64) int64 {
 
 // computeUncoveredCost returns the cost of changes, or 0 if the reserve covers it. The caller holds e.mutex.
 func (e *engine) computeUncoveredCost(changes []Change) (cost int64) {
-	if e.reserve.computeNeededSize(int64(len(changes))*(blockSize+newRegionCost)) <= e.reserve.size || !hasRule(ruleReserveBeforeWrite) {
+	if e.reserve.computeNeededSize(int64(len(changes))*(blockSize+newRegionCost)*e.reserve.claims.blocksPerCluster) <= e.reserve.size || !hasRule(ruleReserveBeforeWrite) {
 		return 0
 	}
 	var deallocations []deallocation
+	claims := make([]spaceClaim, 0, 2*MaxWriterChanges)
 	for index := range changes {
 		change := &changes[index]
 		if !e.home.getShard(change.Block).changedRegions.Test(change.Block.region().indexInShard()) && (index == 0 || changes[index-1].Block.region() != change.Block.region()) {
-			cost += newRegionCost
+			claims = append(claims, newRegionClaim(change.Block.region()))
 		}
 		if change.Kind == ChangeDeallocate {
 			deallocations = append(deallocations, deallocation{first: change.Block, end: change.Block + BlockNumber(change.BlockCount)})
 		} else if _, isFreed := findDeallocation(deallocations, change.Block); isFreed || !e.isAllocated(change.Block) {
-			cost += blockSize
+			claims = append(claims, newHomeClaim(change.Block))
 		}
 	}
-	if e.reserve.computeNeededSize(cost) <= e.reserve.size {
+	if cost = e.reserve.claims.computeCost(claims); e.reserve.computeNeededSize(cost) <= e.reserve.size {
 		return 0
 	}
 	return cost
@@ -83,10 +85,10 @@ func (e *engine) chargeChange(logged *entry) {
 	region, changedRegions := logged.block().region(), &e.home.getShard(logged.block()).changedRegions
 	if !changedRegions.Test(region.indexInShard()) {
 		changedRegions.Set(region.indexInShard())
-		e.reserve.pendingBytes += newRegionCost
+		e.reserve.pendingBytes += e.reserve.claims.addClaim(newRegionClaim(region))
 	}
 	if logged.isFirstWrite() {
-		e.reserve.pendingBytes += blockSize
+		e.reserve.pendingBytes += e.reserve.claims.addClaim(newHomeClaim(logged.block()))
 	}
 }
 

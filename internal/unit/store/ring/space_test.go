@@ -4,7 +4,9 @@ import (
 	"errors"
 	"maps"
 	"testing"
+	"testing/synctest"
 
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
 )
 
@@ -51,12 +53,10 @@ func TestLoneBlockTakesOneBlockAtHome(t *testing.T) {
 	}
 }
 
-func TestStoreWhoseReserveIsTakenRefusesWritesAndRecovers(t *testing.T) {
-	t.Parallel()
-	s := newSimulatedStore(t)
-	s.saveAll()
+// exhaustLog overwrites the first region until that is refused, beside a program that takes whatever space the store releases.
+func (s *simulatedStore) exhaustLog() {
 	s.disk.SetAccessHook(func(access SimulatedAccess) error {
-		if access.Kind == AccessAllocate { // Another program takes whatever the store releases.
+		if access.Kind == AccessAllocate {
 			s.disk.SetAvailableBytes(0)
 		}
 		return nil
@@ -64,10 +64,53 @@ func TestStoreWhoseReserveIsTakenRefusesWritesAndRecovers(t *testing.T) {
 	var err error
 	for err == nil {
 		s.destageDurable()
-		syncStore(t, s)
+		syncStore(s.t, s)
 		err = s.tryAppend(ChangeWrite, 0, BlocksPerRegion)
 	}
-	require.ErrorIs(t, err, ErrNoSpace)
+	require.ErrorIs(s.t, err, ErrNoSpace)
+}
+
+// A store that waited for a slot would deadlock, which fails the bubble.
+func TestExhaustedLogCompletesEveryFlush(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const lastCounter = 3 * counterSlotCount
+		s := newSimulatedStore(t)
+		s.saveAll()
+		s.exhaustLog()
+		for counter := base.FlushCounter(1); counter <= lastCounter; counter++ {
+			s.RaiseFlushCounter(counter)
+			require.Equal(t, syncStore(t, s), counter)
+		}
+		s = s.reopen(s.disk.applyCrash(dropBlock))
+		require.Equal(t, s.FlushCounter(), lastCounter)
+		s.verifyPrefix(int64(len(s.history)))
+		s.disk.SetAvailableBytes(1 << 30)
+		s.destageAll()
+		s.saveAll()
+		require.Equal(t, s.reopen(s.disk.applyCrash(dropBlock)).FlushCounter(), lastCounter)
+	})
+}
+
+func TestReserveChargesEachClusterOnce(t *testing.T) {
+	t.Parallel()
+	const blocksPerCluster = 16
+	s := newSimulatedStore(t)
+	s.reserve.claims = newClusterClaims(blocksPerCluster * blockSize)
+	s.saveChange(ChangeWrite, 0, 1)
+	require.Equal(t, s.reserve.pendingBytes, blocksPerCluster*(newRegionCost+blockSize))
+	s.saveChange(ChangeWrite, 1, blocksPerCluster)
+	require.Equal(t, s.reserve.pendingBytes, blocksPerCluster*(newRegionCost+3*blockSize)-blockSize)
+	s.destageAll()
+	require.Equal(t, s.reserve.pendingBytes, 0)
+	require.Equal(t, len(s.reserve.claims.counts), 0)
+}
+
+func TestStoreWhoseReserveIsTakenRefusesWritesAndRecovers(t *testing.T) {
+	t.Parallel()
+	s := newSimulatedStore(t)
+	s.saveAll()
+	s.exhaustLog()
 	s.RaiseFlushCounter(1)
 	if counter := syncStore(t, s); counter != 1 {
 		t.Errorf("the flush counter is %d, expected 1", counter)

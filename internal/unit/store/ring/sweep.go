@@ -23,9 +23,11 @@ type sweeper struct {
 	appliedCount int
 	// deallocations are those among keys.
 	deallocations []*entry
-	page          [blockSize]byte
-	readFailure   readFailure
-	pacer         pacer
+	// claims are those of the changes in page.
+	claims      []spaceClaim
+	page        [blockSize]byte
+	readFailure readFailure
+	pacer       pacer
 }
 
 // getSweepWindow expects as many pages as the largest recent sweep, and one for each block of the reserve. The caller holds e.mutex.
@@ -128,13 +130,13 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	s, region := &e.sweeper, keys[0].region()
 	page, owner, address := tablePage(s.page[:]), e.home.getOwner(region), region.getPageAddress()
 	defer e.home.lockPage(region).Unlock()
-	var settledBytes int64
+	s.claims = s.claims[:0]
 	previous, hasSpace := owner.getRecord(region).position, false
 	switch {
 	case previous == 0:
 		clear(page)
 		page.setVersions(0, BlocksPerRegion, unwrittenVersion)
-		settledBytes = newRegionCost
+		s.claims = append(s.claims, newRegionClaim(region))
 	case owner.tables[0].readAt(page, region.tableOffset()) == nil && address.areSectorsCurrent(page, 0, sectorsPerPage, previous):
 		hasSpace = true
 	default:
@@ -155,7 +157,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		page.setVersions(change.block().indexInRegion(), int(change.endBlock()-change.block()), change.getVersion())
 		if key&reserveClaimFlag != 0 {
 			firstWrites.addBlock(change.block().indexInRegion())
-			settledBytes += blockSize
+			s.claims = append(s.claims, newHomeClaim(change.block()))
 		}
 	}
 	record := page.computeRecord(s.reflected, owner.getRecord(region), Sequence(e.mirroredSequence.Load()))
@@ -163,7 +165,7 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 		firstWrites[index] &= record.allocated[index]
 	}
 	address.sealSectors(page, allSectors, s.reflected)
-	e.exchangeReserve(settledBytes)
+	e.exchangeReserve(sumCosts(s.claims))
 	err := e.allocateBlocks(region, &firstWrites)
 	if err == nil && !hasSpace && e.device.isMapped() { // A store to a hole in a mapping does not give ErrNoSpace.
 		err = e.runWithReserve(func() error { return owner.tables.allocatePage(region.tableOffset()) })
@@ -180,7 +182,9 @@ func (e *engine) updatePage(keys []sweepKey, segments segmentList) error {
 	defer e.mutex.Unlock()
 	owner.setRecord(region, record)
 	s.readFailure = readFailure{}
-	e.reserve.pendingBytes -= settledBytes
+	for _, claim := range s.claims {
+		e.reserve.pendingBytes -= e.reserve.claims.removeClaim(claim)
+	}
 	if !record.hasInvalidBlock {
 		e.damagedRegions.Remove(uint32(region))
 	}
