@@ -16,8 +16,8 @@ func (d osDirectory) measureClusterSize() (size int64, err error) {
 	if err != nil {
 		return blockSize, err
 	}
-	_, usedBytes := file.measureSize()
-	if usedBytes == 0 {
+	fileSize, usedBytes := file.measureSize()
+	if fileSize == 0 || usedBytes == 0 { // It is new, or a sparse copy.
 		err = file.allocate(0, blockSize)
 		_, usedBytes = file.measureSize()
 	}
