@@ -10,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/deployment"
 )
 
 const drainPollInterval = 250 * time.Millisecond
@@ -162,23 +164,48 @@ func newUnitAddReplicaCommand() *cobra.Command {
 		Use:   "add-replica REPLICA",
 		Short: "Add a mirror to a running unit",
 		Long: `First add the replica to its unit in the cluster description, run 'fencefs init'
-again and start it. 'fencefs unit list' shows the progress of its synchronization.`,
+again and start it. 'fencefs unit list' shows the progress of its synchronization.
+A slot that has left a unit, and keeps its copy, returns to that unit.`,
 	}
 	return newAdminCommand(command, func(ctx context.Context, s *session) error {
 		description, err := s.loadDescription()
 		if err != nil {
 			return err
 		}
-		for _, unit := range description.ListLogicalUnits() {
-			for _, replica := range unit.Replicas {
-				if replica.Name == s.arguments[0] {
-					_, err := admin.AddUnitReplica.Call(ctx, s.client, admin.AddUnitReplicaRequest{Unit: unit.Name, Replica: replica})
-					return err
-				}
+		request, err := newAddReplicaRequest(ctx, s.client, description, s.arguments[0])
+		if err == nil {
+			_, err = admin.AddUnitReplica.Call(ctx, s.client, request)
+		}
+		return err
+	})
+}
+
+// newAddReplicaRequest prefers the unit of a slot's copy, because the description has only its first unit.
+func newAddReplicaRequest(ctx context.Context, client *admin.Client, description *deployment.Description, name string) (admin.AddUnitReplicaRequest, error) {
+	for _, machine := range description.ListMachines() {
+		if index := slices.IndexFunc(machine.Slots, func(slot config.Slot) bool { return slot.Name == name }); index >= 0 {
+			if unit, err := fetchSlotUnit(ctx, client, name); err != nil || unit != "" {
+				return admin.AddUnitReplicaRequest{Unit: unit, Replica: machine.Slots[index].UnitReplica}, err
 			}
 		}
-		return newUndescribedError("replica", s.arguments[0])
-	})
+	}
+	for _, unit := range description.ListLogicalUnits() {
+		if index := slices.IndexFunc(unit.Replicas, func(replica config.UnitReplica) bool { return replica.Name == name }); index >= 0 {
+			return admin.AddUnitReplicaRequest{Unit: unit.Name, Replica: unit.Replicas[index]}, nil
+		}
+	}
+	return admin.AddUnitReplicaRequest{}, newUndescribedError("replica", name)
+}
+
+// fetchSlotUnit returns the unit of which the named slot has a copy, or "".
+func fetchSlotUnit(ctx context.Context, client *admin.Client, name string) (string, error) {
+	disks, err := admin.ListDisks.Call(ctx, client, admin.Empty{})
+	for _, disk := range disks {
+		if index := slices.IndexFunc(disk.Slots, func(slot admin.Slot) bool { return slot.Name == name }); index >= 0 {
+			return disk.Slots[index].Unit, nil
+		}
+	}
+	return "", err
 }
 
 func newUnitRemoveReplicaCommand() *cobra.Command {
