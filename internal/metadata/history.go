@@ -18,6 +18,7 @@ func (s *State) SetHistory(history base.History) {
 	defer s.undo.Commit()
 	s.last.History, s.last.LastUnboundFile = history, 0
 	s.clearMarkWindows()
+	s.last.Witnesses = WitnessSets{}
 	for _, name := range s.disks.Keys() {
 		s.disks.Delete(name)
 	}

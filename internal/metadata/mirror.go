@@ -69,7 +69,7 @@ func (s *State) reconfigureUnit(id base.UnitID, cause string, update func(*Unit)
 	unit, err := s.updateUnit(id, func(unit *Unit) error {
 		unit.Replicas = slices.Clone(unit.Replicas)
 		if unit.Mirror.IsRedundant() && s.GetClusterVersion() >= base.ClusterVersion8 { // It may have joined before that version.
-			unit.PairedEpoch = unit.Mirror.Epoch
+			unit.recordPairing()
 		}
 		return update(unit)
 	})
@@ -102,6 +102,8 @@ func (c AddReplica) apply(s *State) (Unit, error) {
 type RemoveReplica struct {
 	Unit base.UnitID
 	Name string
+	// AbandonsWrites is the operator's consent to lose any writes that the replica has saved alone.
+	AbandonsWrites bool `since:"8"`
 }
 
 func (c RemoveReplica) apply(s *State) (Unit, error) {
@@ -114,6 +116,9 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 			return fmt.Errorf("replica %q is %w: it is the only in-sync copy of unit %q", c.Name, ErrInUse, unit.Name)
 		}
 		unit.Replicas = slices.Delete(unit.Replicas, index, index+1)
+		if c.AbandonsWrites {
+			unit.PairedReplicas = slices.DeleteFunc(slices.Clone(unit.PairedReplicas), func(name string) bool { return name == c.Name })
+		}
 		unit.IsMissingReplica = s.GetClusterVersion() >= base.ClusterVersion8
 		unit.Mirror = unit.Mirror.BeginEpoch(0)
 		return nil
@@ -157,9 +162,28 @@ func (c AnnouncePairing) apply(s *State) (Unit, error) {
 		if unit.Mirror != c.Expected {
 			return fmt.Errorf("%w from %+v to %+v", ErrStaleEpoch, c.Expected, unit.Mirror)
 		}
-		unit.PairedEpoch = unit.Mirror.Epoch
+		unit.recordPairing()
 		return nil
 	})
+}
+
+func (u *Unit) recordPairing() {
+	u.PairedEpoch, u.PairedReplicas = u.Mirror.Epoch, u.listReplicaNames()
+}
+
+func (u Unit) listReplicaNames() (names []string) {
+	for _, replica := range u.Replicas {
+		names = append(names, replica.Name)
+	}
+	return names
+}
+
+// ListPairedReplicas names the replicas that may have continued alone in entries that the log lacks, even if they have left the unit since.
+func (u Unit) ListPairedReplicas() []string {
+	if u.Mirror.IsRedundant() {
+		return u.listReplicaNames()
+	}
+	return u.PairedReplicas
 }
 
 // MayBeRedundant reports whether the secondary is in sync, or entries that the log lacks may have made it so.

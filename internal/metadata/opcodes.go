@@ -133,6 +133,8 @@ var commandTypes = [...]commandType{
 
 	140: describe[RecordBackup]().since(base.ClusterVersion2),
 	141: describe[AnnouncePairing]().since(base.ClusterVersion8).with(TraitWakesNobody),
+	142: describe[AnnounceWitnessSet]().since(base.ClusterVersion8).with(TraitWakesNobody),
+	143: describe[CommitWitnessSet]().since(base.ClusterVersion8).with(TraitWakesNobody),
 
 	160: describe[StartArchive]().since(base.ClusterVersion7),
 	161: describe[SetArchiveMember]().since(base.ClusterVersion7),

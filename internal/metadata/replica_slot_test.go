@@ -54,7 +54,7 @@ func TestReplaceReplicaKeepsThePrimaryAndRetiresTheSecondary(t *testing.T) {
 
 func TestRemovedReplicaIsNotErasedByHealing(t *testing.T) {
 	f, unit := newSlotFixture(t)
-	unit = mustApply(f, RemoveReplica{unit.ID, "b"})
+	unit = mustApply(f, RemoveReplica{Unit: unit.ID, Name: "b"})
 	slot, _ := f.FindSlot("b")
 	requireEqual(f, "state and erasability", []any{slot.State, slot.IsReplacedIn(unit.ID)}, []any{SlotRetired, false})
 	requireError(f, ReplaceReplica{Unit: unit.ID, Expected: unit.Mirror, New: "b"}, ErrInUse)

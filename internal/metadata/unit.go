@@ -91,6 +91,8 @@ type Unit struct {
 	Witnesses        RestoredWitnesses `since:"8"`
 	// PairedEpoch is the latest epoch whose secondary may have been in sync, or 0. For the present epoch, see MayBeRedundant.
 	PairedEpoch base.Epoch `since:"8"`
+	// PairedReplicas names those of PairedEpoch, apart from one that the operator has given up. See ListPairedReplicas.
+	PairedReplicas []string `since:"8"`
 }
 
 func (u Unit) acceptsAllocations() bool { return !u.Draining && u.Status != UnitQuarantined }

@@ -37,7 +37,7 @@ func TestOnlyInSyncReplicaIsPromoted(t *testing.T) {
 	degraded := mustApply(f, AddReplica{1, Replica{Name: "mirror", Portal: "second"}}).Mirror
 	promoted := base.ReplicaSet{Epoch: degraded.Epoch + 1, PrimaryIndex: 1}
 	requireError(f, SetMirrorState{Unit: 1, Expected: degraded, Next: promoted}, ErrInvalid)
-	requireError(f, RemoveReplica{1, "unit1"}, ErrInUse)
+	requireError(f, RemoveReplica{Unit: 1, Name: "unit1"}, ErrInUse)
 	requireError(f, AddReplica{1, Replica{Name: "third"}}, ErrInvalid)
 
 	inSync := base.ReplicaSet{Epoch: degraded.Epoch, InSyncSecondaries: 1}
@@ -46,7 +46,7 @@ func TestOnlyInSyncReplicaIsPromoted(t *testing.T) {
 	requireError(f, SetMirrorState{Unit: 1, Expected: inSync, Next: degraded}, ErrInvalid)
 	unit := mustApply(f, SetMirrorState{Unit: 1, Expected: inSync, Next: promoted})
 	requireEqual(f, "first portal", unit.ListPortals()[0], "second")
-	requireEqual(f, "primary after the removal", mustApply(f, RemoveReplica{1, "unit1"}).GetPrimary().Name, "mirror")
+	requireEqual(f, "primary after the removal", mustApply(f, RemoveReplica{Unit: 1, Name: "unit1"}).GetPrimary().Name, "mirror")
 }
 
 func TestFragmentedFileIsFreedInBoundedSteps(t *testing.T) {

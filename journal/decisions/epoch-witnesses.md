@@ -35,6 +35,7 @@ The model fails without any one of them.
 | The evidence is checked after the commit | A leader that is reverted to between its check and its proposal skips it. The check before the proposal only keeps both replicas eligible during a wait |
 | A pairing is announced, and marked on the primary | A log with the primary alone needs no evidence, although that primary has been replaced |
 | A server that has lost its disk counts as silent until the log is verified | It copies the outdated log, and all servers then agree |
+| The witness set changes by joint consensus | Half of one set and over half of another need not intersect ([bug](../bugs/replication/revert-loses-removal-of-replica.md)) |
 | A verification stores the mark of a new entry on more than half of the replicas | A former leader that has its evidence already can still mark half of them. Our first design only read the marks, and the model broke it in 10 steps |
 
 Requiring evidence for every epoch would have avoided the announcement, but a lone primary could then not restart beside a dead peer and a dead server.
@@ -57,7 +58,6 @@ A server's reboot does not count as a lost disk: after a power loss, no pair cou
 ## What remains
 
 - The survivors cannot see a revert whose connections were idle. No design can, as the next section shows.
-- The quorums count the replicas of the leader's log. A lost entry that removed a replica can leave them one short of intersecting. The model has a fixed set.
 - Before cluster version 8 the old rule applies, since older replicas and servers lack both requests.
 
 ## Why a revert beside a frozen server cannot be survived

@@ -83,6 +83,127 @@ func TestRevertPromotesNoStaleSecondary(t *testing.T) {
 	})
 }
 
+// The primaries are half of the replicas before the revert, and the others over half after it, but only if one of the two logs has removed a replica.
+func TestRemovalOfAReplicaBesideARevertPromotesNoStaleSecondary(t *testing.T) {
+	MarkParallel(t)
+	for name, isRemovalLost := range map[string]bool{"lost removal": true, "removal after the revert": false} {
+		t.Run(name, func(t *testing.T) {
+			MarkParallel(t)
+			options := Options{ReplicaCounts: []int{2, 2}}
+			if isRemovalLost {
+				options.ReplicaCounts = []int{2, 2, 1}
+			}
+			Run(t, options, func(c *Cluster) {
+				c.RequireProgress("the scenario", func() { c.removeReplicaBesideRevert(isRemovalLost) })
+			})
+		})
+	}
+}
+
+func (c *Cluster) removeReplicaBesideRevert(isRemovalLost bool) {
+	removeReplica := func(replica *Node) { // Its reply may wait for witnesses.
+		_, _ = CallAdmin(c, admin.RemoveUnitReplica, admin.RemoveReplicaRequest{Name: replica.Name, Force: true})
+		if _, isListed := c.FindReplica(replica); isListed {
+			c.Fail("%v is still a replica", replica)
+		}
+	}
+	primary, secondary := c.findRoles(c.Units[0])
+	otherPrimary, otherSecondary := c.findRoles(c.Units[1])
+	leader, reverted, lagging := c.findServerRoles()
+	lagging.Kill()
+	snapshot := reverted.SnapshotMachine()
+	absent := append(slices.Concat(c.Units[2:]...), secondary, otherSecondary)
+	for _, node := range absent {
+		node.Kill()
+	}
+	if isRemovalLost {
+		removeReplica(otherSecondary)
+	}
+	time.Sleep(10 * time.Second)
+	hasServedAlone := CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).Units[0].State == admin.UnitInService
+	if !hasServedAlone && !isRemovalLost {
+		c.Fail("%v does not continue with half of the replicas", primary)
+	}
+	stopped := []*Node{leader, primary, otherPrimary}
+	for _, node := range append(stopped, reverted) {
+		node.Kill()
+	}
+	reverted.RevertMachine(snapshot)
+	for _, node := range append(absent, reverted, lagging) {
+		node.Start()
+	}
+	if time.Sleep(5 * time.Second); !isRemovalLost {
+		removeReplica(otherPrimary)
+	}
+	time.Sleep(20 * time.Second)
+	if listed, _ := c.FindReplica(secondary); listed.IsPrimary && hasServedAlone {
+		c.Fail("the stale secondary %v is promoted", secondary)
+	}
+	leader.Start()
+	c.EraseServers() // No log has every mark.
+	if !isRemovalLost { // It has the archive of the other log.
+		otherSecondary.Kill()
+		otherSecondary.ReplaceDisk(otherSecondary.NewEmptyDisk())
+		otherSecondary.Start()
+	}
+	primary.Start()
+	otherPrimary.Start()
+	c.RestoreServers(c.Servers[0])
+}
+
+// Only the operator can give up the writes that the silent primary may have saved alone.
+func TestForcedRemovalEndsTheWaitForWitnesses(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		primary, _ := c.findRoles(c.Units[0])
+		listed, _ := c.FindReplica(primary)
+		_, restarted, silent := c.findServerRoles()
+		for _, node := range []*Node{silent, restarted, primary} {
+			node.Kill()
+		}
+		restarted.Start()
+		time.Sleep(5 * time.Second)
+		if _, err := CallAdmin(c, admin.RemoveUnitReplica, admin.RemoveReplicaRequest{Name: primary.Name}); err == nil || !strings.Contains(err.Error(), "--force") {
+			c.Fail("the removal without Force gives %v, expected a refusal", err)
+		}
+		_, err := CallAdmin(c, admin.RemoveUnitReplica, admin.RemoveReplicaRequest{Name: primary.Name, Force: true})
+		c.RequireSuccess(err)
+		guest.requireSaveWithin(3 * time.Second)
+		silent.Start()
+		primary.Start()
+		time.Sleep(settlingTime)
+		_, err = CallAdmin(c, admin.AddUnitReplica, admin.AddUnitReplicaRequest{Unit: primary.UnitName, Replica: listed.UnitReplica})
+		c.RequireSuccess(err)
+	})
+}
+
+// The replicas that remain at the failover are half of the last set, and a third of the first.
+func TestWitnessSetFollowsTheReplicasWhileAServerIsDown(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{2, 2, 2}}, func(c *Cluster) {
+		guest := c.startMediatedGuest()
+		_, silent, _ := c.findServerRoles()
+		primary, _ := c.findRoles(c.Units[0])
+		_, firstRemoved := c.findRoles(c.Units[1])
+		otherPrimary, secondRemoved := c.findRoles(c.Units[2])
+		silent.Kill()
+		additions := []func(){c.RemoveReplica(firstRemoved), c.RemoveReplica(secondRemoved)}
+		time.Sleep(settlingTime)
+		stopped := []*Node{firstRemoved, secondRemoved, primary, otherPrimary}
+		for _, node := range stopped {
+			node.Kill()
+		}
+		guest.requireSaveWithin(4 * time.Second)
+		for _, node := range append(stopped, silent) {
+			node.Start()
+		}
+		for _, add := range additions {
+			add()
+		}
+	})
+}
+
 func TestRevertReinstatesNoReplacedPrimary(t *testing.T) {
 	runOnOneAndTwoPairs(t, func(c *Cluster) {
 		guest := c.startMediatedGuest()

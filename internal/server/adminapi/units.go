@@ -192,7 +192,8 @@ func (l leader) removeUnitReplica(ctx context.Context, request admin.RemoveRepli
 		if err != nil {
 			return err
 		}
-		return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name})
+		abandonsWrites := request.Force && l.state.GetClusterVersion() >= base.ClusterVersion8
+		return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name, AbandonsWrites: abandonsWrites})
 	}
 	return newError(http.StatusNotFound, "no unit has a replica %q; see 'fencefs unit list'", request.Name)
 }

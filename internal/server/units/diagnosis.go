@@ -37,7 +37,7 @@ func (m *Manager) CheckReplicaRemoval(ctx context.Context, unit metadata.Unit, r
 		return fmt.Errorf("%w: the disk of %s is old or empty", ErrUnprovenCopy, remaining.Name)
 	case unit.HasUnverifiedReplicaSet():
 		return fmt.Errorf("%w: the servers have continued from a disk that may not know %s to be out of sync", ErrUnprovenCopy, remaining.Name)
-	case unit.MayBeRedundant() && l.mayHaveLostEpoch():
+	case (unit.MayBeRedundant() || needsEpochWitnesses(unit, own)) && l.mayHaveLostEpoch():
 		return fmt.Errorf("%w: %w", ErrUnprovenCopy, errTooFewWitnesses)
 	case own.Mirror.IsProvenCurrent || other != nil && other.Mirror.LocalFlushCounter <= own.Mirror.LocalFlushCounter:
 		return l.waitForDiskCheck(ctx, unit, remaining)

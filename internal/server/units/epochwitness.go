@@ -22,7 +22,8 @@ import (
 //  2. the log is shown to lack no epoch of which that was true: by the mark of the peer, by
 //     those of more than half of the replicas, or by replication.Continuity.ExcludesRevert.
 //
-// A secondary joins the set only once its primary holds a mark of a metadata.AnnouncePairing. test/models/insync checks these rules.
+// witnessset.go says which replicas count. A secondary joins the set only once its primary holds a mark of a metadata.AnnouncePairing.
+// test/models/insync checks these rules.
 
 var errTooFewWitnesses = errors.New("a server is silent or has lost its disk, and too few replicas show that the log has the unit's latest epoch")
 
@@ -32,17 +33,13 @@ func needsEpochWitnesses(unit metadata.Unit, status *control.Status) bool {
 }
 
 // listReplicas returns the replicas of all of the cluster's own units.
-func (m *Manager) listReplicas() (replicas []*replica, totalCount int) {
+func (m *Manager) listReplicas() (replicas []*replica) {
 	for _, unit := range m.listUnits() {
-		if unit.ThirdParty {
-			continue
-		}
-		totalCount += len(unit.Replicas)
 		if l, found := m.links.find(unit.ID); found {
 			replicas = append(replicas, l.replicas.list()...)
 		}
 	}
-	return replicas, totalCount
+	return replicas
 }
 
 // isWitness reports whether r answers with a mark of its unit, which the log then contains.
@@ -53,20 +50,18 @@ func (r *replica) isWitness() bool {
 }
 
 // listWitnesses is listReplicas with only the replicas that answer with a mark.
-func (m *Manager) listWitnesses() (witnesses []*replica, totalCount int) {
-	replicas, totalCount := m.listReplicas()
-	return slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isWitness() }), totalCount
+func (m *Manager) listWitnesses() []*replica {
+	return slices.DeleteFunc(m.listReplicas(), func(r *replica) bool { return !r.isWitness() })
 }
 
 // excludesLostEpoch is condition 2 for the log up to index, which contains the marks of witnesses.
-func (l *link) excludesLostEpoch(index uint64, witnesses []*replica, totalCount int) bool {
-	ownCount := 0
-	for _, witness := range witnesses {
-		if witness.link == l {
-			ownCount++
-		}
+func (l *link) excludesLostEpoch(index uint64, witnesses []*replica, sets quorumSets) bool {
+	unit, _, _ := l.getUnit(l.id)
+	isSilent := func(name string) bool {
+		return !slices.ContainsFunc(witnesses, func(r *replica) bool { return r.link == l && r.address.Name == name })
 	}
-	return ownCount == metadata.MaxReplicasPerUnit || isOverHalf(witnesses, totalCount) || l.leader.GetContinuity().ExcludesRevert(index)
+	pairedNames := unit.ListPairedReplicas()
+	return len(pairedNames) > 0 && !slices.ContainsFunc(pairedNames, isSilent) || l.leader.GetContinuity().ExcludesRevert(index) || sets.isOverHalf(witnesses)
 }
 
 // mayHaveLostEpoch applies condition 2 to the latest statuses. Until it holds, the log
@@ -75,22 +70,29 @@ func (l *link) mayHaveLostEpoch() bool {
 	if l.leader.GetClusterVersion() < base.ClusterVersion8 || l.leader.GetContinuity().ExcludesRevert(l.initialIndex) {
 		return false
 	}
-	witnesses, totalCount := l.listWitnesses()
-	return !l.excludesLostEpoch(l.initialIndex, witnesses, totalCount)
+	return !l.excludesLostEpoch(l.initialIndex, l.listWitnesses(), l.getQuorumSets())
 }
 
 // confirmEpoch returns once r may begin the epoch that View has shown.
 func (r *replica) confirmEpoch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errTooFewWitnesses)
 	defer cancel()
-	index, witnessResult := r.link.leader.GetCommittedMark().Index, make(chan error, 1)
+	return r.link.confirmLog(ctx, r.witnessEpoch)
+}
+
+// confirmLog returns once the servers establish both conditions for the committed log, or witnessLog does for the log up to index. The caller then cancels ctx.
+func (m *Manager) confirmLog(ctx context.Context, witnessLog func(ctx context.Context, index uint64) error) error {
+	index, witnessResult := m.leader.GetCommittedMark().Index, make(chan error, 1)
 	go func() {
-		wait.Sleep(ctx, unanimityTimeout)
-		witnessResult <- r.witnessEpoch(ctx, index)
+		if wait.Sleep(ctx, unanimityTimeout) {
+			witnessResult <- witnessLog(ctx, index)
+		} else {
+			witnessResult <- context.Cause(ctx)
+		}
 	}()
 	for {
-		agreement, changed := r.link.leader.WatchAgreement(0, index)
-		if r.link.isConfirmedByServers(agreement, index) {
+		agreement, changed := m.leader.WatchAgreement(0, index)
+		if m.isConfirmedByServers(agreement, index) {
 			return nil
 		}
 		select {
@@ -111,21 +113,21 @@ func (m *Manager) isConfirmedByServers(agreement replication.Agreement, index ui
 // witnessEpoch establishes both conditions for the epoch of r, which is in the log up to index.
 func (r *replica) witnessEpoch(ctx context.Context, index uint64) error {
 	l := r.link
-	if ctx.Err() != nil || l.leader.WaitUntil(ctx, pollInterval, func() bool { return !l.mayHaveLostEpoch() }) != nil {
+	if l.leader.WaitUntil(ctx, pollInterval, func() bool { return !l.mayHaveLostEpoch() }) != nil {
 		return context.Cause(ctx)
 	}
-	return l.collectWitnesses(ctx, func(witnesses []*replica, totalCount int) bool {
-		return slices.Contains(witnesses, r) && 2*len(witnesses) >= totalCount && l.excludesLostEpoch(index, witnesses, totalCount)
+	return l.collectWitnesses(ctx, func(witnesses []*replica, sets quorumSets) bool {
+		return slices.Contains(witnesses, r) && sets.isHalf(witnesses) && l.excludesLostEpoch(index, witnesses, sets)
 	})
 }
 
 // collectWitnesses commits an entry, and gives the replicas its mark until isEnough accepts those that hold it.
-func (m *Manager) collectWitnesses(ctx context.Context, isEnough func(witnesses []*replica, totalCount int) bool) error {
+func (m *Manager) collectWitnesses(ctx context.Context, isEnough func(witnesses []*replica, sets quorumSets) bool) error {
 	// The append of any later entry carries the commit index. A follower that knows it truncates nothing for a reverted leader.
 	if _, err := metastore.Propose(m.leader, metadata.RecordFlushCounters{}); err != nil {
 		return err
 	}
-	replicas, totalCount := m.listReplicas()
+	replicas, sets := m.listReplicas(), m.getQuorumSets()
 	marked := make(chan *replica, len(replicas))
 	for _, witness := range replicas {
 		go func() {
@@ -135,7 +137,7 @@ func (m *Manager) collectWitnesses(ctx context.Context, isEnough func(witnesses 
 		}()
 	}
 	var witnesses []*replica
-	for !isEnough(witnesses, totalCount) {
+	for !isEnough(witnesses, sets) {
 		select {
 		case witness := <-marked:
 			witnesses = append(witnesses, witness)

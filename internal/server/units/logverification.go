@@ -13,14 +13,16 @@ import (
 // The servers' evidence that the log lacks no epoch (see epochwitness.go) ends when one reconnects while another is silent, or
 // loses its disk. The leader renews it while most replicas answer, so that a later failover does not depend on them.
 
-func isOverHalf(witnesses []*replica, totalCount int) bool { return 2*len(witnesses) > totalCount }
-
-// keepLogVerified renews the evidence until the term ends.
+// keepLogVerified renews the evidence, and the witness set, until the term ends.
 func (m *Manager) keepLogVerified(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) {
-		if continuity := m.leader.GetContinuity(); m.leader.GetClusterVersion() >= base.ClusterVersion8 && continuity.NeedsVerification(m.initialIndex) && m.verifyLog(ctx) {
+		if m.leader.GetClusterVersion() < base.ClusterVersion8 {
+			continue
+		}
+		if continuity := m.leader.GetContinuity(); continuity.NeedsVerification(m.initialIndex) && m.verifyLog(ctx) {
 			_ = m.leader.RecordCompleteLog(ctx, continuity.ConnectionCount) // It fails only with the term.
 		}
+		_ = m.updateWitnessSet(ctx) // It is repeated. A pair that waits for witnesses names the cause.
 	}
 }
 
@@ -31,7 +33,8 @@ func (m *Manager) verifyLog(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
 	defer cancel()
-	return isOverHalf(m.listWitnesses()) && m.collectWitnesses(ctx, isOverHalf) == nil
+	isOverHalf := func(witnesses []*replica, sets quorumSets) bool { return sets.isOverHalf(witnesses) }
+	return isOverHalf(m.listWitnesses(), m.getQuorumSets()) && m.collectWitnesses(ctx, isOverHalf) == nil
 }
 
 func (m *Manager) hasHadRedundantPair() bool {

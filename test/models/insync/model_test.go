@@ -5,7 +5,11 @@
 // One server leads until the fault. After a revert, another server can lead with any whose log is a prefix of its own.
 package insync_test
 
-import "github.com/fencefs/fencefs/test/models/checker"
+import (
+	"slices"
+
+	"github.com/fencefs/fencefs/test/models/checker"
+)
 
 const (
 	violationStaleService = "a primary serves without a saved write"
@@ -21,6 +25,8 @@ const (
 type entry struct {
 	parent, epoch, pairedEpoch, primary uint8
 	isRedundant, isUnverified           bool
+	// The quorums count the first witnessCount replicas, and also the first nextWitnessCount unless that is 0.
+	witnessCount, nextWitnessCount uint8
 }
 
 type server struct {
@@ -48,6 +54,8 @@ type state struct {
 	hasFaulted bool
 	// hasLostDisk is set once a server has returned with an empty disk.
 	hasLostDisk bool
+	// confirmedSetChange is the latest announcement of a witness set that has met both conditions, or 0. A reverted leader may remember that.
+	confirmedSetChange uint8
 }
 
 type model struct {
@@ -57,7 +65,7 @@ type model struct {
 
 func (m model) GetInitialState() state {
 	s := state{entryCount: 1}
-	s.entries[0] = entry{epoch: 1, isRedundant: m.startsInSync}
+	s.entries[0] = entry{epoch: 1, isRedundant: m.startsInSync, witnessCount: m.replicaCount}
 	s.replicas[0] = replica{epoch: 1, isPrimary: true, isSynchronized: m.startsInSync, hasLastWrite: true}
 	s.replicas[1] = replica{epoch: 1, hasLastWrite: m.startsInSync}
 	if m.startsInSync {
@@ -106,11 +114,11 @@ func (m model) AddSuccessors(current *state, successors *checker.Successors[stat
 	}
 	for leader := range uint8(serverCount) {
 		isLeader := leader == m.firstLeader || current.hasFaulted && !m.trustsDisk && (m.repeatsReports || leader != revertedIndex)
-		if !isLeader {
+		if !isLeader || m.changedReplicaCount != 0 && current.hasFaulted && leader == m.firstLeader {
 			continue
 		}
 		for partner := range uint8(serverCount) {
-			if partner != leader {
+			if partner != leader && (m.changedReplicaCount == 0 || partner == revertedIndex) {
 				m.addServerSteps(current, addStep, leader, partner)
 			}
 		}
@@ -182,13 +190,14 @@ func (m model) addServerSteps(current *state, addStep stepAdder, leader, partner
 		s.servers[third].log, s.servers[third].commit = log, 0
 	}, "servers %d and %d replace the log of the third", leader, partner)
 	record := current.entries[log]
-	addStep(current.replicas[record.primary].epoch < record.epoch && current.replicas[record.primary].epoch <= record.pairedEpoch, func(s *state) {
+	isEpochDue := current.replicas[record.primary].epoch < record.epoch && current.replicas[record.primary].epoch <= record.pairedEpoch
+	addStep(isEpochDue || record.nextWitnessCount != 0, func(s *state) {
 		if m.has(ruleSpreadCommitIndex) {
 			s.servers[partner].commit = log
 		}
 		s.servers[leader].preparedLog = log
 		s.servers[leader].excludesRevert = s.servers[leader].hasReport[third] && !s.servers[leader].mayLackEntries && !s.servers[partner].mayLackEntries
-	}, "server %d prepares the epoch with server %d", leader, partner)
+	}, "server %d prepares its log with server %d", leader, partner)
 	m.addProposals(current, addStep, leader, partner)
 	if m.verifiesLog && current.hasFaulted {
 		m.addVerification(current, addStep, leader, partner)
@@ -228,9 +237,11 @@ func (m model) addProposals(current *state, addStep stepAdder, leader, partner u
 	for index := range uint8(pairSize) {
 		r := current.replicas[index]
 		isEligible := (index == record.primary || record.isRedundant) && r.epoch == record.epoch && current.contains(log, r.mark)
-		next := entry{epoch: record.epoch + 1, pairedEpoch: record.pairedEpoch, primary: index}
-		propose(isEligible && !record.isUnverified, next, "replica %d continues alone", index)
+		next := record
+		next.epoch, next.primary, next.isRedundant = record.epoch+1, index, false
+		propose(isEligible && !record.isUnverified && m.isEpochExplored(current, record, index), next, "replica %d continues alone", index)
 	}
+	m.addSetProposals(current, log, propose)
 	primary, next := current.replicas[record.primary], record
 	isSynchronized := primary.isPrimary && primary.isSynchronized && primary.epoch == record.epoch && current.contains(log, primary.mark)
 	switch {
@@ -255,9 +266,12 @@ func (m model) addProposals(current *state, addStep stepAdder, leader, partner u
 func (m model) addReplicaSteps(current *state, addStep stepAdder, leader uint8) {
 	log := current.servers[leader].commit
 	record := current.entries[log]
-	for index := range m.replicaCount {
+	addStep(record.nextWitnessCount != 0 && m.isSetChangeConfirmed(current, leader), func(s *state) {
+		s.confirmedSetChange = log
+	}, "server %d confirms the next witness set", leader)
+	for index := range max(record.witnessCount, record.nextWitnessCount) {
 		isAnnounced := index == record.primary && record.mayBeRedundant() && !record.isRedundant
-		isMarkDue := log == current.servers[leader].preparedLog && current.replicas[record.primary].epoch < record.epoch || isAnnounced
+		isMarkDue := log == current.servers[leader].preparedLog && (current.replicas[record.primary].epoch < record.epoch || record.nextWitnessCount != 0) || isAnnounced
 		addStep(isMarkDue && current.contains(log, current.replicas[index].mark), func(s *state) {
 			s.replicas[index].mark = log
 		}, "server %d gives replica %d its mark", leader, index)
@@ -278,22 +292,17 @@ func (m model) addReplicaSteps(current *state, addStep stepAdder, leader uint8) 
 // isEpochConfirmed reports whether leader may let the primary of its committed log begin that epoch.
 func (m model) isEpochConfirmed(s *state, leader uint8) bool {
 	own := s.servers[leader]
-	record, isUnanimous := s.entries[own.commit], true
-	for _, other := range s.servers {
-		isUnanimous = isUnanimous && s.contains(other.log, own.commit) && !other.mayLackEntries
-	}
-	if isUnanimous || s.replicas[record.primary].epoch > record.pairedEpoch || !m.has(ruleConfirmEpoch) {
+	record := s.entries[own.commit]
+	if s.isUnanimous(own.commit) || s.replicas[record.primary].epoch > record.pairedEpoch || !m.has(ruleConfirmEpoch) {
 		return true
 	}
-	var markCount uint8
-	for _, r := range s.replicas[:m.replicaCount] {
-		if r.mark == own.commit {
-			markCount++
-		}
-	}
+	isHalf, isOverHalf := m.countWitnesses(s, own.commit)
 	isStored := own.preparedLog == own.commit &&
-		(s.replicas[record.primary].mark == own.commit || !m.has(ruleMarkRemainingReplica)) &&
-		(2*markCount >= m.replicaCount || !m.has(ruleMarkHalf))
-	excludesLostEpoch := s.replicas[1-record.primary].mark == own.commit || 2*markCount > m.replicaCount || own.excludesRevert
+		(s.replicas[record.primary].mark == own.commit || !m.has(ruleMarkRemainingReplica)) && (isHalf || !m.has(ruleMarkHalf))
+	excludesLostEpoch := s.replicas[1-record.primary].mark == own.commit || isOverHalf || own.excludesRevert
 	return isStored && (excludesLostEpoch || !m.has(ruleExcludeLostEpoch))
+}
+
+func (s *state) isUnanimous(log uint8) bool {
+	return !slices.ContainsFunc(s.servers[:], func(other server) bool { return !s.contains(other.log, log) || other.mayLackEntries })
 }

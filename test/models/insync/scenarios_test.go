@@ -22,6 +22,11 @@ const (
 	ruleVerifyRejoinedServer      rule = "a server that has lost its disk is no evidence until the log is verified"
 	ruleVerifyWithMostReplicas    rule = "over half of the replicas verify the log"
 	ruleVerifyWithNewMarks        rule = "they take the mark of a new entry for that"
+
+	ruleAnnounceWitnessSet              rule = "a witness set is announced and confirmed before it replaces the former"
+	ruleCountBothWitnessSets            rule = "both sets count until then"
+	ruleMarkBeforeSetChange             rule = "half of each have the mark of the announcement"
+	ruleExcludeLostEpochBeforeSetChange rule = "the log with the announcement is shown to lack no epoch"
 )
 
 // rulesOfVersion8 are those that earlier cluster versions lack.
@@ -32,6 +37,8 @@ func (m model) has(r rule) bool { return !slices.Contains(m.removedRules, r) }
 type scenario struct {
 	replicaCount, entryCount, firstLeader uint8
 	startsInSync                          bool
+	// changedReplicaCount, unless it is 0, is the number of replicas after an addition or a removal, before or after the revert.
+	changedReplicaCount uint8
 	// trustsDisk replaces the revert by the loss of two disks.
 	trustsDisk bool
 	// losesDisk lets another server return with an empty disk after the revert.
@@ -55,7 +62,13 @@ var scenarios = map[string]scenario{
 		rules: []rule{ruleVerifyWithMostReplicas, ruleVerifyWithNewMarks}},
 	"revert and empty disk": {replicaCount: 2, entryCount: 3, firstLeader: 1, startsInSync: true, losesDisk: true,
 		rules: []rule{ruleVerifyRejoinedServer}},
-	"two pairs":               {replicaCount: 4, entryCount: 3, firstLeader: 1, startsInSync: true, rules: []rule{ruleMarkRemainingReplica, ruleMarkHalf}},
+	"two pairs": {replicaCount: 4, entryCount: 3, firstLeader: 1, startsInSync: true, rules: []rule{ruleMarkRemainingReplica, ruleMarkHalf}},
+	"removal of two replicas": {replicaCount: 4, changedReplicaCount: 2, entryCount: 5, firstLeader: 1, startsInSync: true,
+		rules: []rule{ruleAnnounceWitnessSet, ruleCountBothWitnessSets, ruleMarkBeforeSetChange}},
+	"removal of a replica": {replicaCount: 4, changedReplicaCount: 3, entryCount: 5, firstLeader: 1, startsInSync: true,
+		rules: []rule{ruleAnnounceWitnessSet, ruleExcludeLostEpochBeforeSetChange}},
+	"addition of a replica": {replicaCount: 3, changedReplicaCount: 4, entryCount: 5, firstLeader: 1, startsInSync: true,
+		rules: []rule{ruleAnnounceWitnessSet, ruleCountBothWitnessSets}},
 	"revert across a pairing": {replicaCount: 2, entryCount: 5, firstLeader: 1, rules: []rule{ruleAnnouncePairing, ruleMarkBeforePairing}},
 	"trust across a pairing": {replicaCount: 2, entryCount: 7, firstLeader: 1, trustsDisk: true,
 		rules: []rule{ruleAnnouncePairing, ruleMarkBeforePairing, ruleVerifyAfterTrust}},
