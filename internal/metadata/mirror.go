@@ -104,6 +104,8 @@ type RemoveReplica struct {
 	Name string
 	// AbandonsWrites is the operator's consent to lose any writes that the replica has saved alone.
 	AbandonsWrites bool `since:"8"`
+	// FlushCounter is that of SetMirrorState.
+	FlushCounter base.FlushCounter `since:"8"`
 }
 
 func (c RemoveReplica) apply(s *State) (Unit, error) {
@@ -120,7 +122,7 @@ func (c RemoveReplica) apply(s *State) (Unit, error) {
 			unit.PairedReplicas = slices.DeleteFunc(slices.Clone(unit.PairedReplicas), func(name string) bool { return name == c.Name })
 		}
 		unit.IsMissingReplica = s.GetClusterVersion() >= base.ClusterVersion8
-		unit.Mirror = unit.Mirror.BeginEpoch(0)
+		unit.Mirror, unit.FlushCounter = unit.Mirror.BeginEpoch(0), max(unit.FlushCounter, c.FlushCounter)
 		return nil
 	})
 }
@@ -132,6 +134,8 @@ type SetMirrorState struct {
 	Reason         string
 	// IsOptional refuses the change if ExplainUnfitReplica names the primary of Next.
 	IsOptional bool `since:"8"`
+	// FlushCounter is durable on the replica that remains in sync. The log replaces its peer as the witness of that (safety rule 13).
+	FlushCounter base.FlushCounter `since:"8"`
 }
 
 func (c SetMirrorState) apply(s *State) (Unit, error) {
@@ -145,7 +149,7 @@ func (c SetMirrorState) apply(s *State) (Unit, error) {
 		if cause := s.ExplainUnfitReplica(unit.Replicas[c.Next.PrimaryIndex]); c.IsOptional && cause != "" {
 			return fmt.Errorf("the other replica is %w: %s", ErrInUse, cause)
 		}
-		unit.Mirror = c.Next
+		unit.Mirror, unit.FlushCounter = c.Next, max(unit.FlushCounter, c.FlushCounter)
 		return nil
 	})
 }

@@ -125,6 +125,8 @@ type ReplaceReplica struct {
 	Expected base.ReplicaSet
 	Old, New string
 	Reason   string
+	// FlushCounter is that of SetMirrorState.
+	FlushCounter base.FlushCounter
 }
 
 func (c ReplaceReplica) apply(s *State) (Unit, error) {
@@ -148,7 +150,7 @@ func (c ReplaceReplica) apply(s *State) (Unit, error) {
 			return s.checkUnitReady(*unit)
 		}
 		unit.Replicas, unit.Mirror = []Replica{unit.GetPrimary(), slot.Replica}, unit.Mirror.BeginEpoch(0)
-		unit.IsMissingReplica = false
+		unit.IsMissingReplica, unit.FlushCounter = false, max(unit.FlushCounter, c.FlushCounter)
 		if slot.State == SlotFree {
 			slot.Unit, slot.RebuildEpoch = unit.ID, unit.Mirror.Epoch
 			s.replicaSlots.Set(slot.Name, slot)

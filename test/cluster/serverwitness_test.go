@@ -84,6 +84,43 @@ func TestOldDiskCannotHideAWriteOfTheLeader(t *testing.T) {
 	}
 }
 
+// The peer is the only witness of such a write until it leaves the in-sync set.
+func TestOldDiskCannotHideAWriteFromBeforeAShrink(t *testing.T) {
+	MarkParallel(t)
+	for name, shrinkSet := range map[string]func(c *Cluster, peer *Node){
+		"failure": func(_ *Cluster, peer *Node) { peer.Kill() },
+		"removal": func(c *Cluster, peer *Node) {
+			c.RemoveReplica(peer)
+			peer.Kill()
+		},
+	} {
+		for role, index := range map[string]int{"primary": 0, "secondary": 1} {
+			t.Run(name+" of the "+role, func(t *testing.T) {
+				MarkParallel(t)
+				Run(t, Options{ServerCount: 1, ReplicaCounts: []int{2}}, func(c *Cluster) {
+					guest := c.startMediatedGuest()
+					primary, secondary := c.findRoles(c.Units[0])
+					peer, remaining := []*Node{primary, secondary}[index], []*Node{secondary, primary}[index]
+					listed, _ := c.FindReplica(peer)
+					c.RequireProgress("the scenario", func() {
+						c.requireOldDiskRefused(remaining, func() {
+							guest.Save(guest.Image.GetSpan(0, 1))
+							shrinkSet(c, peer)
+							for current, isListed := c.FindReplica(peer); isListed && current.IsInSync; current, isListed = c.FindReplica(peer) {
+								time.Sleep(time.Millisecond)
+							}
+						})
+						if peer.Start(); name == "removal" {
+							time.Sleep(4 * settlingTime)
+							CallUntilSuccess(c, admin.AddUnitReplica, admin.AddUnitReplicaRequest{Unit: peer.UnitName, Replica: listed.UnitReplica})
+						}
+					})
+				})
+			})
+		}
+	}
+}
+
 // The counter of such a write is in its FinishWrite.
 func TestOldDiskCannotHideAMediatedWriteOfAnOrdinaryFile(t *testing.T) {
 	MarkParallel(t)

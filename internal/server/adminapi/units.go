@@ -193,7 +193,9 @@ func (l leader) removeUnitReplica(ctx context.Context, request admin.RemoveRepli
 			return err
 		}
 		abandonsWrites := request.Force && l.state.GetClusterVersion() >= base.ClusterVersion8
-		return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name, AbandonsWrites: abandonsWrites})
+		return l.Units.ShrinkReplicaSet(unit, remaining, func(counter base.FlushCounter) error {
+			return propose(l, metadata.RemoveReplica{Unit: unit.ID, Name: request.Name, AbandonsWrites: abandonsWrites, FlushCounter: counter})
+		})
 	}
 	return newError(http.StatusNotFound, "no unit has a replica %q; see 'fencefs unit list'", request.Name)
 }

@@ -210,7 +210,11 @@ func (h *Healer) replaceReplica(ctx context.Context, r replacement) (err error) 
 		err = h.units.CheckReplicaRemoval(ctx, r.unit.Unit, old)
 	}
 	if err == nil {
-		_, err = metastore.Propose(h.leader, metadata.ReplaceReplica{Unit: r.unit.ID, Expected: r.unit.Mirror, Old: old.Name, New: r.target, Reason: r.cause})
+		err = h.units.ShrinkReplicaSet(r.unit.Unit, r.unit.GetPrimary(), func(counter base.FlushCounter) error {
+			command := metadata.ReplaceReplica{Unit: r.unit.ID, Expected: r.unit.Mirror, Old: old.Name, New: r.target, Reason: r.cause, FlushCounter: counter}
+			_, err := metastore.Propose(h.leader, command)
+			return err
+		})
 	}
 	return err
 }

@@ -173,9 +173,8 @@ func (l *link) excludeForConversion(unit metadata.Unit, index int) error {
 		return err
 	}
 	l.conversion.discard.Store(&discardPlan{next, l.conversion.verification.deadline})
-	_, err = metastore.Propose(l.leader, metadata.SetMirrorState{
+	return l.proposeEpoch(unit, metadata.SetMirrorState{
 		Unit: l.id, Expected: unit.Mirror, Next: next, Reason: "conversion of replica " + unit.Replicas[index].Name,
 		IsOptional: l.leader.GetClusterVersion() >= base.ClusterVersion8,
 	})
-	return err
 }

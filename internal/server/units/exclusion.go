@@ -3,7 +3,6 @@ package units
 import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/metadata"
-	"github.com/fencefs/fencefs/internal/server/metastore"
 	"github.com/fencefs/fencefs/internal/unit/control"
 )
 
@@ -16,7 +15,7 @@ func (m *Manager) ExcludeReplica(unit metadata.Unit, index int, reason string) (
 	}
 	next, isAllowed, err := l.planExclusion(unit, index)
 	if isAllowed {
-		_, err = metastore.Propose(l.leader, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: reason})
+		err = l.proposeEpoch(unit, metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: reason})
 	}
 	return isAllowed && err == nil, err
 }

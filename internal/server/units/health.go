@@ -50,7 +50,11 @@ func (l *link) recordReplicaChanges(unit metadata.Unit) (err error) {
 			return err
 		}
 		command := metadata.SetMirrorState{Unit: l.id, Expected: unit.Mirror, Next: next, Reason: l.explainMirrorChange(unit, next)}
-		_, err = metastore.Propose(l.leader, command)
+		if next.Epoch == unit.Mirror.Epoch {
+			_, err = metastore.Propose(l.leader, command)
+		} else {
+			err = l.proposeEpoch(unit, command)
+		}
 		l.setPortalPending(false)
 		return err
 	}

@@ -37,6 +37,9 @@ type link struct {
 	preemptedKeys atomic.Pointer[[]base.Key]
 	// fenceRequestTime is since when a fence task or a probe has been unanswered, over any number of sessions, or nil.
 	fenceRequestTime atomic.Pointer[time.Time]
+	// savedCounter is the highest flush counter of the leader's own writes. shrinkCount counts the running calls of ShrinkReplicaSet.
+	savedCounter atomic.Uint64
+	shrinkCount  atomic.Int32
 	// deferralCount advances when dead keys were not preempted, so that a reconciliation has to retire them.
 	deferralCount atomic.Uint64
 	reuseLog      *reusewriter.Writer

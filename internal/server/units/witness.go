@@ -97,8 +97,7 @@ func (m *Manager) withFlushCounters(operation Operation, recordCounters CounterR
 		}
 		var counters []metadata.UnitFlushCounter
 		for _, id := range slices.Sorted(maps.Keys(usedSessions)) {
-			unit, _, _ := m.getUnit(id)
-			if counter := usedSessions[id].FlushReceipt().Counter; !unit.ThirdParty && !unit.Mirror.IsRedundant() && counter > unit.FlushCounter {
+			if counter := usedSessions[id].FlushReceipt().Counter; m.recordSavedWrite(id, counter) {
 				counters = append(counters, metadata.UnitFlushCounter{Unit: id, Counter: counter})
 			}
 		}

@@ -1,4 +1,4 @@
-# A rollback just after a pair has shrunk loses a write through the server (open)
+# A rollback just after a pair has shrunk lost a write through the server
 
 Found by a model tester. Release 0.4.0 has it too.
 
@@ -8,4 +8,9 @@ The remaining replica rebooted on a disk from before the write. It served the ol
 **Cause.** `withFlushCounters` logs no flush counter while the pair is in sync, because the peer is the witness. The `SetMirrorState` that ends that role has no counter either,
 so until the next periodic `RecordFlushCounters` only the leader's memory has it.
 
-**Test.** `test/reproductions/testdata/rollback_after_failover_loses_mediated_write.py`, also with `--promote`.
+**Fix.** Every command that shrinks the set carries the highest counter of the leader's writes and of the remaining replica's status, which covers an earlier leader's.
+A write that ends while such a command is being proposed logs its own. A separate entry before the shrink would be wrong: if the shrink then failed, the peer could lack that counter.
+
+**Cost.** None for I/O. It applies from cluster version 8.
+
+**Test.** `TestOldDiskCannotHideAWriteFromBeforeAShrink`, and the script `rollback_after_failover_loses_mediated_write`, also with `--promote`.
