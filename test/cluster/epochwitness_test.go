@@ -140,7 +140,7 @@ func (c *Cluster) removeReplicaBesideRevert(isRemovalLost bool) {
 		c.Fail("the stale secondary %v is promoted", secondary)
 	}
 	leader.Start()
-	c.EraseServers() // No log has every mark.
+	c.EraseServers()    // No log has every mark.
 	if !isRemovalLost { // It has the archive of the other log.
 		otherSecondary.Kill()
 		otherSecondary.ReplaceDisk(otherSecondary.NewEmptyDisk())

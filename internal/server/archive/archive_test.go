@@ -223,6 +223,24 @@ func TestFormat1IsReadable(t *testing.T) {
 	}
 }
 
+func TestLabelOfAnotherKeyHasItsZeroingStamp(t *testing.T) {
+	disk, group := newMemoryDisk(), GetLabelGroups(allocatableSize)[0]
+	writer, stamps := disk.newVolume(t, 1), []base.ZeroingStamp{{StartedIndex: 5, CompletedIndex: 5}, {StartedIndex: 9, CompletedIndex: 5}, {StartedIndex: 9, CompletedIndex: 9}}
+	requireStamp := func(expected base.ZeroingStamp) {
+		label, err := disk.newVolume(t, 2).ReadLabel(group)
+		require.ErrorIs(t, err, ErrUndecryptable)
+		if label.Zeroing != expected {
+			t.Fatalf("the stamp is %+v, expected %+v", label.Zeroing, expected)
+		}
+	}
+	for sequence, stamp := range stamps {
+		require.NoError(t, writer.WriteLabel(group, Label{Sequence: uint64(sequence), Zeroing: stamp}))
+		requireStamp(stamp)
+	}
+	require.NoError(t, writer.writeBlocks(Area{group}, 0, writer.encodeFrame(0, 0, nil))) // As release 0.4.0 writes a version.
+	requireStamp(base.ZeroingStamp{})
+}
+
 func TestLabelOfAnotherKeyIsNotAbsent(t *testing.T) {
 	disk, group := newMemoryDisk(), GetLabelGroups(allocatableSize)[0]
 	_, err := disk.newVolume(t, 2).ReadLabel(group)

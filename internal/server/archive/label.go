@@ -49,8 +49,9 @@ type Label struct {
 }
 
 // ReadLabel returns the newest label in groups. It fails if neither copy of a version can be read, or with ErrUndecryptable.
+// With that error, the result has only Zeroing, if the label has a public copy of it.
 func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) {
-	hasLabelBlock := false
+	var labelBlocks [][]byte
 	for _, group := range groups {
 		blocks, groupErr := v.device.ReadBlocks(group)
 		failureCount := 0
@@ -63,7 +64,9 @@ func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) 
 				reader.buffer = blocks[offset:][:base.BlockSize]
 			}
 			label, err := reader.readLabel()
-			hasLabelBlock = hasLabelBlock || len(reader.buffer) > 0 && IsLabelBlock(reader.buffer)
+			if len(reader.buffer) > 0 && IsLabelBlock(reader.buffer) {
+				labelBlocks = append(labelBlocks, reader.buffer)
+			}
 			if err != nil {
 				if failureCount++; failureCount == labelCopyCount {
 					return Label{}, fmt.Errorf("read the label: %w", err)
@@ -73,8 +76,8 @@ func (v Volume) ReadLabel(groups ...base.DeviceRange) (newest Label, err error) 
 			}
 		}
 	}
-	if hasLabelBlock && newest.Sequence == 0 {
-		return newest, ErrUndecryptable
+	if len(labelBlocks) > 0 && newest.Sequence == 0 {
+		return Label{Zeroing: findPublicStamp(labelBlocks)}, ErrUndecryptable
 	}
 	return newest, nil
 }
@@ -93,9 +96,13 @@ func (r *frameReader) readLabel() (label Label, err error) {
 // WriteLabel stores label, which is a changed result of ReadLabel, as the next version.
 func (v Volume) WriteLabel(group base.DeviceRange, label Label) error {
 	label.Sequence++
-	frame := v.encodeFrame(0, 0, codec.Append(nil, &label))
+	payload := codec.Append(nil, &label)
+	frame := v.encodeFrame(0, 0, payload)
 	if len(frame) > base.BlockSize {
 		return fmt.Errorf("a label with %d ranges takes %d bytes, expected at most %d", len(label.Log.Area), len(frame), base.BlockSize)
+	}
+	if frameOverhead+len(payload) <= publicStampOffset {
+		putPublicStamp(frame, label.Zeroing)
 	}
 	if label.Sequence == 1 { // This preallocates the group.
 		return v.writeBlocks(Area{group}, 0, bytes.Repeat(frame, 2*labelCopyCount))

@@ -93,11 +93,13 @@ func (p *archivePlanner) readUnit(ctx context.Context, r *unitReading) {
 	if label.Log.ID != 0 && label.Zeroing.StartedIndex == 0 && unit.Archive.Zeroing.CompletedIndex > 0 {
 		err = errors.New("its label has an archive, but no zeroing stamp")
 	}
-	if err != nil {
-		r.stamp, r.readFailure = unit.Archive.Zeroing, err
+	switch r.readFailure = err; {
+	case err == nil:
+		r.readFailure = volume.FindEnd(&label.Log)
+	case !errors.Is(err, archive.ErrUndecryptable) || label.Zeroing.StartedIndex == 0: // Nothing dates the disk.
+		r.stamp = unit.Archive.Zeroing
 		return
 	}
-	r.readFailure = volume.FindEnd(&label.Log)
 	r.stamp, r.lastIndex = label.Zeroing, label.Log.End.Position.Index
 	p.acceptOldDisk(r, units.CheckZeroingStamp(r.stamp, unit, p.Base.GetArchive()))
 }
