@@ -93,7 +93,13 @@ func (v *Volume) checkVersion(link *link, content []byte, offset base.DeviceOffs
 
 // isStoredWithOneFlippedBit reports whether the corrupt block at offset differs from content in one bit. CRC-32C has a
 // Hamming distance of 4 at this length, so no other version with the CRC of content is within 2 bits of the stored bytes.
+//
+// That does not cover a ring, which writes a block over its previous version. If the two differ in one bit
+// and in a CRC of their own, the loss of the sector with that CRC leaves the previous version but for one bit.
 func (v *Volume) isStoredWithOneFlippedBit(content []byte, offset base.DeviceOffset) bool {
+	if v.store.GetRecordLog() != nil {
+		return false
+	}
 	stored := make([]byte, base.BlockSize)
 	corruption, isCorrupt := errors.AsType[*store.ChecksumError](v.store.ReadUncached(stored, offset))
 	if !isCorrupt || corruption.ReadError != nil || slices.Max(stored) == 0 { // Zeros are what remains of any lost version.

@@ -57,13 +57,17 @@ func runWithEachProtocol(t *testing.T, test func(t *testing.T, prepare func(...*
 
 // startUpgradedReplica returns a replica without a role, whose block 0 has version with a CRC, as release 0.4.0 has written it.
 func startUpgradedReplica(t *testing.T, authority *pkitest.Authority, name string, version byte) *testReplica {
+	return startUpgradedReplicaWithData(t, authority, name, version, newTrailedBlock(version))
+}
+
+// startUpgradedReplicaWithData is startUpgradedReplica whose disk has data in place of that version.
+func startUpgradedReplicaWithData(t *testing.T, authority *pkitest.Authority, name string, version byte, data []byte) *testReplica {
 	options := store.Options{Directory: t.TempDir(), Size: testStoreSize}
 	opened, err := store.Open(options)
 	require.NoError(t, err)
 	_, err = opened.GetRecordLog().Follow(store.Position{})
 	require.NoError(t, err)
-	data := newTrailedBlock(version)
-	change := ring.Change{Kind: ring.ChangeWrite, BlockCount: 1, Data: data, Checksum: ring.ComputeChecksum(data)}
+	change := ring.Change{Kind: ring.ChangeWrite, BlockCount: 1, Data: data, Checksum: ring.ComputeChecksum(newTrailedBlock(version))}
 	require.NoError(t, opened.GetRecordLog().AppendRecord(ring.Record{Head: ring.Head{Sequence: 1, FlushCounter: base.FlushCounter(version)}, Changes: []ring.Change{change}}))
 	require.NoError(t, opened.Close())
 	require.NoError(t, atomicfile.WriteJSON(filepath.Join(options.Directory, "store.json"), 2, map[string]any{"engine": "ring", "size": testStoreSize}, 0o600))
@@ -107,17 +111,29 @@ func TestCRCOfAnEarlierReleaseNeedsThePeersHistory(t *testing.T) {
 
 // The peer's flush counter shows no history in common.
 func TestOneFlippedBitIdentifiesACopyWithACRC(t *testing.T) {
+	t.Parallel()
+	for peerVersion, expected := range map[byte]byte{1: 0, 2: 2} {
+		authority := pkitest.NewAuthority(t)
+		primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", peerVersion)
+		primary.volume.options.OpenCounter = 0
+		primary.hidesRecordLog.Store(true)
+		primary.corruptBlock(newBlockRange(0, 1))
+		startEpoch(1, primary, secondary)
+		primary.waitUntilSynchronized()
+		require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{expected, expected})
+	}
+}
+
+// The primary has saved a version that differs from the secondary's in one bit and the trailer. Its disk has lost the write of the last sector.
+func TestLostSectorOfARingDoesNotPassAsAFlippedBit(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, prepare func(...*testReplica)) {
-		for peerVersion, expected := range map[byte]byte{1: 0, 2: 2} {
-			authority := pkitest.NewAuthority(t)
-			primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", peerVersion)
-			primary.volume.options.OpenCounter = 0
-			prepare(primary, secondary)
-			primary.corruptBlock(newBlockRange(0, 1))
-			startEpoch(1, primary, secondary)
-			primary.waitUntilSynchronized()
-			require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{expected, expected})
-		}
+		authority, stored := pkitest.NewAuthority(t), newTrailedBlock(1)
+		stored[1] ^= 1
+		primary, secondary := startUpgradedReplicaWithData(t, authority, "a", 2, stored), startUpgradedReplica(t, authority, "b", 1)
+		prepare(primary, secondary)
+		startEpoch(1, primary, secondary)
+		primary.waitUntilSynchronized()
+		require.Equal(t, [...]byte{primary.readVersion(), secondary.readVersion()}, [...]byte{0, 0})
 	})
 }
 

@@ -43,6 +43,8 @@ type testReplica struct {
 	beforeNextMatch atomic.Pointer[func()]
 	commonCounter   atomic.Uint64
 	skippedCounters control.CounterGaps
+	// hidesRecordLog makes a ring pass as another engine.
+	hidesRecordLog atomic.Bool
 	// cachedContent, unless it is nil, is the result of each Read.
 	cachedContent atomic.Pointer[[]byte]
 }

@@ -33,7 +33,7 @@ type hookedRecordLog struct {
 }
 
 func (r *testReplica) GetRecordLog() store.RecordLog {
-	if log := r.Store.GetRecordLog(); log != nil {
+	if log := r.Store.GetRecordLog(); log != nil && !r.hidesRecordLog.Load() {
 		return hookedRecordLog{log, r}
 	}
 	return nil

@@ -16,6 +16,8 @@ blocks per store needs SCSI's anchored state in the client, the server, the stre
 Writing zeros only for NO_HOLE would pass the script, but not keep the promise. `Allocate` must change no data, so it cannot overwrite an extent that is allocated in the pool and a hole on the unit.
 A later plain zeroing, which frees no extent, deallocates the blocks on the unit again, and a thin third-party target need not store zeros at all.
 
+The ring's reserve cannot hold that space either. The unit does not learn which holes belong to such a range, so any other first write would use it up.
+
 ## The other contradictions
 
 The documents now agree. None of the stronger statements can be kept.

@@ -18,6 +18,12 @@ While the log can free no slot, a record without changes goes to the checkpoint,
 
 **Rejected.** A whole cluster for each block would make a sequential import reserve 256 times its size under a hint of 1 MiB.
 
+**What stays open.** A program that takes the space which the reserve gives back still fills the log, and overwrites and discards then get `ENOSPC` until it releases some. No call moves free space between two files in one step.
+A discard needs a slot for each MiB, and frees space only when it reaches the tail. Reserved slots and a punch ahead of the tail would free about 250 MiB, which that program would take too, and the rebuild of a table page needs the punched data. They were not built.
+
+**A suspected stop at an `ENOSPC` of a write-back** did not reproduce. Random first writes, overwrites, discards and flushes ran for 40 s on each of ext4, `bigalloc`, XFS and XFS with a hint, alone and beside such a program.
+No store failed, and alone none refused an overwrite or a discard. A failed write-back does stop a store, as a failed sync must.
+
 **Cost.** With clusters of one block, a first write has one more comparison, and an overwrite none. Otherwise it updates a map. A flush of a starved store writes three checkpoints, and waits for two syncs in a row.
 
 **Test.** `TestExhaustedLogCompletesEveryFlush`, `TestReserveChargesEachClusterOnce`, `TestRingThatScatteredWritesFillAcceptsOverwritesWithLargeClusters`, and the script `starved_ring_hangs_flushes_and_reads`.
