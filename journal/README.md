@@ -81,6 +81,7 @@
 | [layered-relocation](decisions/layered-relocation.md) | Relocation, drain, flattening and spreading of images with snapshots and of clones |
 | [overload](decisions/overload.md) | Keepalives and admission at a busy unit |
 | [slow-disks](decisions/slow-disks.md) | Naming, handing over from and evicting slow disks |
+| [layer-space](decisions/layer-space.md) | Deletions, rollbacks and discards of layers on a full disk |
 | [one-space-limit](decisions/one-space-limit.md) | Extents and layers share a unit's size |
 | [snapshot-differences](decisions/snapshot-differences.md) | Layers in the unit's dispatch, and differences between snapshots |
 | [snapshot-gate](decisions/snapshot-gate.md) | Switching snapshots on: content ids, recovered layers, the cost of writes and deletions |

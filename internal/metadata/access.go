@@ -137,6 +137,11 @@ func (s *State) checkNoLayouts(id base.FileID, r base.FileRange) error {
 // CheckNoLayouts returns a *ConflictError if a file has any layout, even a revoked one.
 func (s *State) CheckNoLayouts(id base.FileID) error { return s.checkNoLayouts(id, base.WholeFile()) }
 
+// CheckNoLayoutsIn is CheckNoLayouts for only r.
+func (s *State) CheckNoLayoutsIn(id base.FileID, r base.FileRange) error {
+	return s.checkNoLayouts(id, r)
+}
+
 // checkSettled returns a *ConflictError if a key whose fence is unconfirmed may still write some of r.
 func (s *State) checkSettled(id base.FileID, r base.FileRange) error {
 	return s.checkConflicts(id, func(layout Layout) (base.FileRange, base.IOMode) {

@@ -41,10 +41,15 @@ func (c *checker) checkLayers() {
 			c.report("snapshot %q has outlived image %d", row.Key, row.Group)
 		}
 	}
-	for row := range c.births.rows.All() {
+	c.checkBirths(&c.births, "birth")
+	c.checkBirths(&c.discards, "recorded discard")
+}
+
+func (c *checker) checkBirths(births *birthMap, description string) {
+	for row := range births.rows.All() {
 		for extent := range c.committed.tile(row.Group, base.FileRange{Start: row.Key, End: row.Value.End}) {
 			if extent.State == base.NoneData {
-				c.report("offset %d of file %d has a birth but no extent", extent.Range.Start, row.Group)
+				c.report("offset %d of file %d has a %s but no extent", extent.Range.Start, row.Group, description)
 			}
 		}
 	}

@@ -45,7 +45,7 @@ type costEstimator interface {
 }
 
 var _ = []costEstimator{
-	CreateClones{}, FinishLayerCleanup{}, FinishRollback{}, FreeZeroExtents{}, PrepareClones{},
+	AdvanceRollback{}, CreateClones{}, FinishLayerCleanup{}, FinishRollback{}, FreeZeroExtents{}, MakeExtentsPlain{}, PrepareClones{},
 	CloseFile{}, CommitLayout{}, Deallocate{}, DeallocateStep{}, FinishTruncation{}, GetLayout{}, LockRange{},
 	OpenFile{}, PrepareWrite{}, ReclaimFile{}, RemoveUnit{}, Rename{}, ResizeImage{}, SetAttributes{},
 }

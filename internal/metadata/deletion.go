@@ -64,7 +64,7 @@ func (c ReclaimFile) apply(s *State) (isDone bool, err error) {
 	}
 	step := s.findFreeStep(c.File, allBlocks)
 	s.freeExtents(c.File, step)
-	s.births.set(c.File, step, 0)
+	s.dropBirths(c.File, step)
 	if s.committed.rows.HasGroup(c.File) {
 		return false, nil
 	}

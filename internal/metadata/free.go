@@ -32,7 +32,7 @@ func (s *State) discardExtents(id base.FileID, blocks base.FileRange) {
 		}
 	}
 	s.freeExtents(id, blocks)
-	s.births.set(id, blocks, 0)
+	s.dropBirths(id, blocks)
 }
 
 // ListFreedUnits returns the units on which a discard of fileRange would queue frees.

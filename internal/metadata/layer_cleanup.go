@@ -12,8 +12,9 @@ import (
 //
 //  1. It removes each hidden layer that has no child, or one of the same file: BeginLayerRemoval, ForgetLayer.
 //  2. It copies to their home the blocks of the extents that all viewers read through one layer: ListHomeCopies.
-//  3. It frees the extents that are zero in every layer: FreeZeroExtents.
-//  4. FinishLayerCleanup makes the extents of an image without other layers plain, and frees those that no layer sees.
+//  3. It frees the discarded extents that are zero in every layer: FreeZeroExtents.
+//  4. It drops the handle of the extents that only the head sees: MakeExtentsPlain.
+//  5. FinishLayerCleanup ends the layers of an image that has only its head, and frees the extents that no layer sees.
 //
 // A deleted image whose layers clones still need waits in State.hiddenFiles.
 
@@ -73,7 +74,10 @@ func (s *State) isRemovable(layer Layer) bool {
 	child, hasAtMostOne := s.findOnlyChild(layer.ID)
 	owner, _ := s.findFileOrDeleted(layer.File)
 	isMergeable := child.File == layer.File && child.Status != LayerPrepared && child.Status != LayerRemoving
-	return layer.Status == LayerHidden && hasAtMostOne && (child.ID == 0 || isMergeable) && owner.Layering.RollbackTarget == 0
+	// The head of a rollback is a child of its target, and so descends from no later layer.
+	target := owner.Layering.RollbackTarget
+	mayHaveNewHead := target != 0 && (layer.ID <= target || s.GetClusterVersion() < base.ClusterVersion8)
+	return layer.Status == LayerHidden && hasAtMostOne && (child.ID == 0 || isMergeable) && !mayHaveNewHead
 }
 
 // FindRemovableLayer returns the layer of a file to remove next. An interrupted removal comes first, since the
@@ -158,6 +162,7 @@ func (c ForgetLayer) apply(s *State) (None, error) {
 	s.layers.Delete(layer.ID)
 	s.layersByFile.Delete(layer.File, layer.ID)
 	s.layersByParent.Delete(layer.Parent, layer.ID)
+	s.lowerPlainFrom(layer.File)
 	s.requestCleanup(layer.File)
 	// A template needs another cleanup only once it has lost a last clone or a branch.
 	if _, hasAtMostOne := s.findOnlyChild(layer.Parent); layer.Parent != 0 && hasAtMostOne {
@@ -171,7 +176,7 @@ type HomeCopy struct {
 	base.Extent
 	// Handle is base.PlainHandle if that layer has no row on the extent's unit, and so nothing to copy.
 	Handle base.LayerHandle
-	// IsHead is set if that layer is written, so it must own all of the extent at home before that becomes plain.
+	// IsHead is set if that layer is written, so the extent becomes plain.
 	IsHead bool
 }
 
@@ -194,11 +199,11 @@ func findCommonAncestor(layers []Layer, birth LayerID) (ancestor Layer, found bo
 // isBirthLayered reports whether the extents of file with birth are addressed through handles.
 func (f File) isBirthLayered(birth LayerID) bool { return birth < f.Layering.PlainFrom }
 
-// ListHomeCopies returns the next extents of a file, from start on, that COPY HOME may get. The file has no removable layer.
-func (s *State) ListHomeCopies(id base.FileID, start base.FileOffset) (copies []HomeCopy) {
+// ListHomeCopies returns the first extents of a file in bounds that COPY HOME may get. The file has no removable layer.
+func (s *State) ListHomeCopies(id base.FileID, bounds base.FileRange) (copies []HomeCopy) {
 	file, _ := s.findFileOrDeleted(id)
 	layers := s.ListLayers(id)
-	for _, extent := range s.listExtentsByBirth(id, start, maxExtentsPerStep, func(birth LayerID) bool {
+	for _, extent := range s.listExtentsByBirth(id, bounds, maxExtentsPerStep, func(birth LayerID) bool {
 		_, found := findCommonAncestor(layers, birth)
 		return found && file.isBirthLayered(birth)
 	}) {
@@ -264,6 +269,52 @@ func (c FreeZeroExtents) apply(s *State) (None, error) {
 	return None{}, nil
 }
 
+// MakeExtentsPlain makes the head the birth of extents that only it sees. Every layout of Ranges conflicts,
+// and the caller has held them since before it copied the head's changes there home and flushed.
+type MakeExtentsPlain struct {
+	File base.FileID
+	// Ranges are each one of ListHomeCopies.
+	Ranges []base.FileRange
+	// Zeros are the parts of Ranges to free, as in FreeZeroExtents.
+	Zeros []base.FileRange
+}
+
+func (c MakeExtentsPlain) estimateCost(*State) (Cost, error) {
+	return Cost(len(c.Ranges) + len(c.Zeros)), nil
+}
+
+func (c MakeExtentsPlain) apply(s *State) (None, error) {
+	image, isFound := s.files.Get(c.File)
+	if !isFound || !image.IsLayered() {
+		return None{}, fmt.Errorf("%w: file %d has no head", ErrLayersChanged, c.File)
+	}
+	if err := s.checkAvailable(image); err != nil {
+		return None{}, err
+	}
+	layers := s.ListLayers(c.File)
+	for _, r := range c.Ranges {
+		birth, sameBirth := s.births.find(c.File, r.Start)
+		ancestor, _ := findCommonAncestor(layers, birth)
+		extent := s.committed.findExtentOrGap(c.File, r.Start)
+		if ancestor.ID != image.Layering.Layer || !image.isBirthLayered(birth) || extent.State == base.NoneData || !extent.Range.Intersect(sameBirth).Covers(r) {
+			return None{}, fmt.Errorf("%w: bytes %d to %d of file %d are no extent that only its head sees", ErrLayersChanged, r.Start, r.End, c.File)
+		}
+		if err := s.checkNoLayouts(c.File, r); err != nil {
+			return None{}, err
+		}
+		s.births.set(c.File, r, image.Layering.Layer)
+		s.discards.set(c.File, r, 0)
+	}
+	plain := RangeSet(mergeRanges(slices.Clone(c.Ranges)))
+	for _, r := range c.Zeros {
+		if !plain.Covers(r) {
+			return None{}, fmt.Errorf("%w: the zeros at offset %d are outside Ranges", ErrInvalid, r.Start)
+		}
+		s.discardExtents(c.File, GetWholeBlocks(r))
+	}
+	return None{}, nil
+}
+
 // CanEndLayers reports whether an image has extents with handles, but no layer besides its head.
 func (s *State) CanEndLayers(id base.FileID) bool {
 	image, _ := s.files.Get(id)
@@ -290,7 +341,9 @@ func (c FinishLayerCleanup) apply(s *State) (isDone bool, err error) {
 	if image, _ := s.files.Get(c.File); image.Layering.RollbackTarget != 0 {
 		return false, ErrRollingBack
 	} else if s.CanEndLayers(c.File) {
-		err = s.endLayers(image)
+		if err = s.endLayers(image); err != nil {
+			return false, err
+		}
 	}
 	if hidden, found := s.hiddenFiles.Get(c.File); found && !s.trimHiddenFile(hidden) || s.GetCleanupNumber(c.File) != c.Number {
 		return false, err
@@ -304,7 +357,10 @@ func (s *State) endLayers(image File) error {
 	if err := cmp.Or(s.checkAvailable(image), s.CheckNoLayouts(image.ID)); err != nil {
 		return err
 	}
-	s.births.rows.DeleteGroup(image.ID)
+	if s.GetClusterVersion() >= base.ClusterVersion8 && len(s.listExtentsByBirth(image.ID, allBlocks, 1, image.isBirthLayered)) > 0 {
+		return fmt.Errorf("%w: image %q has an extent that is not plain", ErrLayersChanged, image.Image.Name)
+	}
+	s.dropAllBirths(image.ID)
 	if image.Layering.PlainFrom = 0; !image.IsClone() {
 		s.setLayerStatus(image.Layering.Layer, LayerHidden, 0)
 		image.Layering = Layering{}

@@ -62,7 +62,7 @@ func (r layeredRelocation) checkImage() error {
 		return fmt.Errorf("%w: image %q shares its extents with clones such as %q; flatten or delete those first", ErrLayered, r.image.Image.Name, clone.Image.Name)
 	}
 	isPrepared := func(layer Layer) bool { return layer.Status == LayerPrepared }
-	if len(s.listCloneOwners(r.File)) > 0 || s.GetCleanupNumber(r.File) != 0 || slices.ContainsFunc(s.ListLayers(r.File), isPrepared) {
+	if len(s.listCloneOwners(r.File)) > 0 || r.mustWaitForCleanup() || slices.ContainsFunc(s.ListLayers(r.File), isPrepared) {
 		return fmt.Errorf("image %q: %w", r.image.Image.Name, ErrCleanupPending)
 	}
 	if r.Unit == 0 && r.Destination == 0 {
@@ -72,6 +72,12 @@ func (r layeredRelocation) checkImage() error {
 		return fmt.Errorf("%w: unit %q cannot store snapshots or clones", ErrLayered, destination.Name)
 	}
 	return r.checkUnits(s, r.image)
+}
+
+// mustWaitForCleanup lets an image leave a full unit while only its copy home is unfinished, which may need space there.
+func (r layeredRelocation) mustWaitForCleanup() bool {
+	_, hasRemovable := r.state.FindRemovableLayer(r.File)
+	return r.state.GetCleanupNumber(r.File) != 0 && (hasRemovable || r.Flattens || r.state.GetClusterVersion() < base.ClusterVersion8)
 }
 
 // selectHome returns the home that the image has after the relocation, or the reason why that cannot begin.

@@ -65,15 +65,55 @@ func (c BeginRollback) apply(s *State) (None, error) {
 // ListRollbackExtents returns the next extents, from start on, that the rollback of an image must zero, with their layered addresses.
 func (s *State) ListRollbackExtents(id base.FileID, start base.FileOffset) []base.Extent {
 	image, _ := s.files.Get(id)
-	extents := s.listExtentsByBirth(image.ID, start, maxExtentsPerStep, func(birth LayerID) bool {
-		return image.Layering.RollbackTarget != 0 && birth > image.Layering.RollbackTarget && birth < image.Layering.PlainFrom
-	})
+	extents := s.listLaterExtents(image, rangeFrom(start))
 	head := s.GetLayer(image.Layering.Layer)
 	for index, extent := range extents {
 		handle, _ := head.FindHandle(extent.Unit)
 		extents[index].Storage = handle.GetAddress(extent.Storage)
 	}
 	return extents
+}
+
+// listLaterExtents returns the first extents in bounds that a layer after the rollback's target may see.
+func (s *State) listLaterExtents(image File, bounds base.FileRange) []base.Extent {
+	return s.listExtentsByBirth(image.ID, bounds, maxExtentsPerStep, func(birth LayerID) bool {
+		return image.Layering.RollbackTarget != 0 && birth > image.Layering.RollbackTarget && birth < image.Layering.PlainFrom
+	})
+}
+
+// AdvanceRollback precedes the zeroing of the ListRollbackExtents in Zeroed, and records them as discarded.
+// It first frees a bounded number of the plain extents, and reports whether none remain. Head is durable on its units.
+type AdvanceRollback struct {
+	File   base.FileID
+	Head   LayerID
+	Zeroed base.FileRange
+}
+
+func (AdvanceRollback) estimateCost(*State) (Cost, error) { return maxExtentsPerStep, nil }
+
+func (c AdvanceRollback) apply(s *State) (isDone bool, err error) {
+	image, _ := s.files.Get(c.File)
+	if image.Layering.RollbackTarget == 0 || image.Layering.Layer != c.Head {
+		return false, fmt.Errorf("%w: image %q is not being rolled back to layer %d", ErrLayersChanged, image.Image.Name, c.Head)
+	}
+	if !s.freeExtentsBornFrom(c.File, image.Layering.PlainFrom) {
+		return false, nil
+	}
+	for _, extent := range s.listLaterExtents(image, c.Zeroed) {
+		s.recordDiscards(image, extent.Range)
+	}
+	return true, nil
+}
+
+// lowerPlainFrom follows the removal of a layer. During a rollback, the extents that only it saw are then freed instead of zeroed.
+func (s *State) lowerPlainFrom(id base.FileID) {
+	image, _ := s.files.Get(id)
+	if image.Layering.RollbackTarget == 0 || s.GetClusterVersion() < base.ClusterVersion8 {
+		return
+	}
+	newest, _ := s.layersByFile.Floor(id, image.Layering.Layer-1)
+	image.Layering.PlainFrom = min(image.Layering.PlainFrom, max(newest.Key, image.Layering.RollbackTarget)+1)
+	s.files.Set(id, image)
 }
 
 // FinishRollback frees a bounded number of the plain extents, which only the old head saw, and ends the rollback

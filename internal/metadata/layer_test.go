@@ -49,11 +49,21 @@ func (f *fixture) runCleanups() {
 				mustApply(f, BeginLayerRemoval{layer.ID})
 				mustApply(f, ForgetLayer{layer.ID})
 			} else {
-				mustApply(f, FinishLayerCleanup{id, f.GetCleanupNumber(id)})
+				f.finishCleanup(id)
 			}
 			f.requireConsistent()
 		}
 	}
+}
+
+// finishCleanup applies the commands that follow the copy home.
+func (f *fixture) finishCleanup(id base.FileID) {
+	for _, copied := range f.ListHomeCopies(id, allBlocks) {
+		if copied.IsHead && f.GetClusterVersion() >= base.ClusterVersion8 {
+			mustApply(f, MakeExtentsPlain{File: id, Ranges: []base.FileRange{copied.Range}})
+		}
+	}
+	mustApply(f, FinishLayerCleanup{id, f.GetCleanupNumber(id)})
 }
 
 func getHandle(extent base.Extent) base.LayerHandle {

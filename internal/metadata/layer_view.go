@@ -148,9 +148,9 @@ func (s *State) discardPlainExtents(id base.FileID, blocks base.FileRange) {
 	}
 }
 
-// listExtentsByBirth returns the first maxCount committed extents of a file, from start on, whose birth is selected.
-func (s *State) listExtentsByBirth(id base.FileID, start base.FileOffset, maxCount int, isSelected func(birth LayerID) bool) (extents []base.Extent) {
-	for r, birth := range s.births.tile(id, rangeFrom(start)) {
+// listExtentsByBirth returns the first maxCount committed extents of a file in bounds whose birth is selected.
+func (s *State) listExtentsByBirth(id base.FileID, bounds base.FileRange, maxCount int, isSelected func(birth LayerID) bool) (extents []base.Extent) {
+	for r, birth := range s.births.tile(id, bounds) {
 		if isSelected(birth) {
 			extents = append(extents, collectExtents(s.committed.scan(id, r), r, maxCount-len(extents))...)
 		}
@@ -163,7 +163,7 @@ func (s *State) listExtentsByBirth(id base.FileID, start base.FileOffset, maxCou
 
 // freeExtentsBornFrom frees a bounded number of the extents whose birth is at least first, and reports whether none remain.
 func (s *State) freeExtentsBornFrom(id base.FileID, first LayerID) (isDone bool) {
-	extents := s.listExtentsByBirth(id, 0, maxExtentsPerStep, func(birth LayerID) bool { return birth >= first })
+	extents := s.listExtentsByBirth(id, allBlocks, maxExtentsPerStep, func(birth LayerID) bool { return birth >= first })
 	for _, extent := range extents {
 		s.discardExtents(id, extent.Range)
 	}

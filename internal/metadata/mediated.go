@@ -35,6 +35,9 @@ func (c PrepareWrite) apply(s *State) ([]base.Extent, error) {
 	a.keepsClaims = c.IsAllocation && !a.file.IsImage
 	s.recordWriter(&a, a.blocks)
 	s.commitExtents(c.File, a.blocks)
+	if c.IsAllocation {
+		s.discards.set(c.File, a.blocks, 0)
+	}
 	if !c.SkipAllocation {
 		err = s.assignHomeUnit(&a.file)
 		if err != nil {
@@ -75,6 +78,9 @@ func (s *State) MapOverwrites(command PrepareWrite, parts ...base.FileRange) ([]
 		return nil, err
 	}
 	if a.isTake || a.file.IsWatched || s.changesContent(a.file, a.Attachment) || s.findClaimOwners(a.file.ID, a.blocks, a.client.getClaimOwnerID()) != nil {
+		return nil, nil
+	}
+	if command.IsAllocation && len(s.listDiscardedRanges(a.file.ID, a.blocks)) > 0 {
 		return nil, nil
 	}
 	extents := make([][]base.Extent, len(parts))
@@ -146,6 +152,7 @@ func (c Deallocate) apply(s *State) (None, error) {
 	}
 	s.recordWriter(&a, a.blocks)
 	s.discardPlainExtents(c.File, GetWholeBlocks(c.Range))
+	s.recordDiscards(a.file, GetWholeBlocks(c.Range))
 	s.storeModified(&a.file)
 	return None{}, nil
 }

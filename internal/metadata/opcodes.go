@@ -166,6 +166,8 @@ var commandTypes = [...]commandType{
 	193: describe[FreeZeroExtents]().since(base.ClusterVersion7),
 	194: describe[FinishLayerCleanup]().since(base.ClusterVersion7),
 	195: describe[FinishLayerTransfer]().since(base.ClusterVersion7),
+	196: describe[MakeExtentsPlain]().since(base.ClusterVersion8),
+	197: describe[AdvanceRollback]().since(base.ClusterVersion8),
 
 	205: describe[ReportSecondMachine]().since(base.ClusterVersion2),
 

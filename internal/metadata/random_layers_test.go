@@ -16,7 +16,7 @@ func (g *commandGenerator) listLayerCommands(file File) []weightedCommand {
 	cleaned := drawElement(g, g.ListLayerCleanups()...)
 	removable, _ := g.FindRemovableLayer(cleaned)
 	var zeros []base.FileRange
-	for _, copied := range g.ListHomeCopies(cleaned, 0) {
+	for _, copied := range g.ListHomeCopies(cleaned, allBlocks) {
 		zeros = append(zeros, copied.Range)
 	}
 	return []weightedCommand{
@@ -30,10 +30,12 @@ func (g *commandGenerator) listLayerCommands(file File) []weightedCommand {
 		weighCommand(g, 8, Remove{Directory: RootID, Name: drawElement(g, g.drawName("file", 8), snapshot.Image.Name), Force: true}),
 		weighCommand(g, 20, ReclaimFile{File: drawElement(g, g.deletedFiles.Keys()...)}),
 		weighCommand(g, 10, BeginRollback{Snapshot: snapshot.ID, Force: g.isDrawn(2)}),
+		weighCommand(g, 15, AdvanceRollback{File: file.ID, Head: file.Layering.Layer, Zeroed: allBlocks}),
 		weighCommand(g, 40, FinishRollback{File: file.ID, Head: file.Layering.Layer}),
 		weighCommand(g, 30, BeginLayerRemoval{Layer: removable.ID}),
 		weighCommand(g, 30, ForgetLayer{Layer: removable.ID}),
 		weighCommand(g, 5, FreeZeroExtents{File: cleaned, Ranges: zeros[:min(len(zeros), 1)]}),
+		weighCommand(g, 30, MakeExtentsPlain{File: cleaned, Ranges: zeros, Zeros: zeros[:len(zeros)/2]}),
 		weighCommand(g, 20, FinishLayerCleanup{File: cleaned, Number: g.GetCleanupNumber(cleaned)}),
 		weighCommand(g, 40, BeginRelocation{File: file.ID, MaxBytes: mebibyte, Destination: drawElement(g, 0, drawElement(g, g.units.Keys()...)), CopiesLayers: true, Flattens: g.isDrawn(2)}),
 		weighCommand(g, 30, FinishLayerTransfer{File: drawElement(g, g.ListLayerTransfers()...)}),

@@ -115,6 +115,13 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 	t := newLayerTable(id, slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return isStale[row.File] }))
 	t.isOld = unit.IsOld
 	l.tables = append(l.tables, t)
+	for _, row := range t.byHandle {
+		// An old disk may precede the copy home of extents that are plain now. A new head reads them through this row again.
+		image, _ := l.files.Get(row.File)
+		if unit.IsOld && row.PageCount > 0 && LayerID(row.Generation) == image.Layering.Layer && l.GetClusterVersion() >= base.ClusterVersion8 {
+			l.addFile(row.File)
+		}
+	}
 	for _, mismatch := range l.CompareLayerTable(id, rows) {
 		if isStale[mismatch.File] {
 			continue
@@ -363,7 +370,7 @@ func (l *layerRestore) addHead(id base.FileID) error {
 	}
 	if parent = cmp.Or(newest.ID, parent); parent == 0 && !l.layersByFile.HasGroup(id) {
 		image.Layering = Layering{}
-		l.births.rows.DeleteGroup(id)
+		l.dropAllBirths(id)
 		l.files.Set(id, image)
 		return nil
 	}

@@ -63,7 +63,7 @@ func (f *fixture) runCleanupSteps() {
 		case image.Layering.RollbackTarget != 0:
 			mustApply(f, FinishRollback{id, image.Layering.Layer})
 		case !isFound:
-			mustApply(f, FinishLayerCleanup{id, f.GetCleanupNumber(id)})
+			f.finishCleanup(id)
 		case layer.Status == LayerRemoving:
 			mustApply(f, ForgetLayer{layer.ID})
 		default:

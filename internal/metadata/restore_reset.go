@@ -109,7 +109,7 @@ func (r *storageReset) listUnmappedUnits(unmapped *extentMap, file File) (units 
 func (r *storageReset) dropUnmappedBirths() {
 	for _, unmapped := range [...]*extentMap{&r.cleared, &r.missing} {
 		for row := range unmapped.rows.All() {
-			r.births.set(row.Group, row.Value.toExtent(row.Key).Range, 0)
+			r.dropBirths(row.Group, row.Value.toExtent(row.Key).Range)
 			r.undo.Commit()
 		}
 	}

@@ -115,6 +115,7 @@ type State struct {
 	layersByHandle  table.Grouped[base.UnitID, base.LayerHandle, LayerID]
 	preparedLayers  table.Map[LayerID, None]
 	births          birthMap
+	discards        birthMap                                        // With the head at that time. See layer_discards.go.
 	snapshotsByName table.Grouped[base.FileID, string, base.FileID] // By image.
 	hiddenFiles     table.Map[base.FileID, File]                    // Deleted, but their layers remain.
 	layerCleanups   table.Map[base.FileID, CleanupNumber]
@@ -209,6 +210,7 @@ func (s *State) listTables() []table.Table {
 		table.OfMap(&s.adminRequestKeys),
 		table.OfGrouped(&s.lostOpens),
 		table.OfGrouped(&s.lostOpensByHost),
+		table.OfGrouped(&s.discards.rows),
 	})
 }
 

@@ -370,7 +370,7 @@ func (s *State) dropUnitExtents(id base.FileID, unit base.UnitID) {
 		for _, extent := range slices.Collect(extents.scan(id, allBlocks)) {
 			if extent.Unit == unit {
 				s.freeExtents(id, extent.Range)
-				s.births.set(id, extent.Range, 0)
+				s.dropBirths(id, extent.Range)
 			}
 		}
 	}

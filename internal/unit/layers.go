@@ -163,6 +163,9 @@ func (n *nexus) writeMedium(data []byte, address base.DeviceOffset) error {
 	if n.isLayered(address) {
 		return n.layers.Write(data, address)
 	}
+	if err := n.layers.PreparePlainWrite(base.NewRange(address, uint64(len(data)))); err != nil {
+		return err
+	}
 	return n.unit.volume.Write(data, address)
 }
 

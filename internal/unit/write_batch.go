@@ -29,7 +29,7 @@ func (n *nexus) tryBatchWrite(task *target.Task, permission *permission) bool {
 		return false
 	}
 	extent := request.Ranges[0]
-	if (extent.Start|extent.End)%base.BlockSize != 0 || n.isLayered(extent.Start) {
+	if (extent.Start|extent.End)%base.BlockSize != 0 || n.isLayered(extent.Start) || n.layers.PreparePlainWrite(extent) != nil {
 		return false
 	}
 	n.batch.writes = append(n.batch.writes, batchedWrite{task, permission})

@@ -65,26 +65,26 @@ func (s *Session) RemoveLayer(ctx context.Context, handle base.LayerHandle, rang
 
 // CopyHome moves a layer's content of ranges to home, where its later writes go too. Every layer
 // through which ranges are still read must be that one or its descendant. A lack of space
-// fails the call only after all ranges were attempted, since that frees space for a repetition.
+// or a corrupt block fails the call only after all ranges were attempted.
 func (s *Session) CopyHome(ctx context.Context, handle base.LayerHandle, ranges []base.DeviceRange) error {
 	return s.copyBlocks(ctx, scsi.ActionCopyHome, handle, ranges)
 }
 
-// CopyChanges is CopyHome for only the blocks that the layer has changed. It is for a layer that gets no writes.
+// CopyChanges is CopyHome for only the blocks that the layer has changed. It needs no map page.
 func (s *Session) CopyChanges(ctx context.Context, handle base.LayerHandle, ranges []base.DeviceRange) error {
 	return s.copyBlocks(ctx, scsi.ActionCopyChanges, handle, ranges)
 }
 
-func (s *Session) copyBlocks(ctx context.Context, action scsi.LayerAction, handle base.LayerHandle, ranges []base.DeviceRange) (spaceErr error) {
+func (s *Session) copyBlocks(ctx context.Context, action scsi.LayerAction, handle base.LayerHandle, ranges []base.DeviceRange) (postponedErr error) {
 	for _, batch := range scsi.BatchLayerRanges(ranges) {
 		err := s.changeLayers(ctx, scsi.LayerCommand{Action: action, Handle: handle, Ranges: batch})
-		if scsi.GetSense(err) == scsi.SenseSpaceAllocationFailed {
-			spaceErr = err
+		if sense := scsi.GetSense(err); sense == scsi.SenseSpaceAllocationFailed || sense.Key == scsi.MediumError {
+			postponedErr = err
 		} else if err != nil {
 			return err
 		}
 	}
-	return spaceErr
+	return postponedErr
 }
 
 // CompareLayers returns the runs of extent that two layers read from different blocks. Either may be base.PlainHandle.

@@ -49,11 +49,11 @@ type layerCleanup struct {
 	removedLayer  metadata.LayerID
 	removalOffset base.FileOffset
 	sweeps        map[base.UnitID]*sweep
-	// The extents below copyOffset have been copied home under number.
-	number     metadata.CleanupNumber
-	copyOffset base.FileOffset
-	// spaceError is the failure of one of those copies in a full unit. The later ones may free the space that it needs.
-	spaceError error
+	// pendingCopies are the ranges that have not been copied home under number.
+	number        metadata.CleanupNumber
+	pendingCopies []pendingCopy
+	// copiesOnlyChanges is false before cluster version 8. The head must then own its extents at home until they all become plain.
+	copiesOnlyChanges bool
 }
 
 func (j *layerCleanup) runStep(ctx context.Context) (jobs.Progress, error) {
@@ -62,33 +62,30 @@ func (j *layerCleanup) runStep(ctx context.Context) (jobs.Progress, error) {
 		return jobs.Progress{}, err
 	}
 	defer unlock()
-	if err := j.finishRollback(ctx, j.file); err != nil {
-		return jobs.Progress{}, err
-	}
+	rollbackErr := j.finishRollback(ctx, j.file)
 	var removable metadata.Layer
-	var copies []metadata.HomeCopy
 	j.View(func(state *metadata.State) {
-		if number := state.GetCleanupNumber(j.file); number != j.number {
-			j.number, j.copyOffset, j.spaceError = number, 0, nil
+		number, copiesOnlyChanges := state.GetCleanupNumber(j.file), state.GetClusterVersion() >= base.ClusterVersion8
+		if number != j.number || copiesOnlyChanges != j.copiesOnlyChanges {
+			j.number, j.copiesOnlyChanges, j.pendingCopies = number, copiesOnlyChanges, []pendingCopy{{bounds: base.WholeFile()}}
 		}
-		if removable, _ = state.FindRemovableLayer(j.file); removable.ID == 0 {
-			copies = state.ListHomeCopies(j.file, j.copyOffset)
-		}
+		removable, _ = state.FindRemovableLayer(j.file)
 	})
 	isDone := false
 	switch {
+	case rollbackErr != nil && (removable.ID == 0 || !errors.Is(rollbackErr, metadata.ErrNoSpace)): // A removal frees space for it.
+		err = rollbackErr
 	case j.number == 0:
 		isDone = true
 	case removable.ID != 0:
 		err = j.removeNextRanges(ctx, removable)
-	case len(copies) > 0:
-		err = j.copyNextExtents(ctx, copies)
-	case j.spaceError != nil:
-		err, j.copyOffset, j.spaceError = j.spaceError, 0, nil
+	case len(j.pendingCopies) > 0:
+		err = j.copyNextRange(ctx)
 	default:
 		isDone, err = j.finishCleanup(ctx)
 	}
 	if errors.Is(err, metadata.ErrLayersChanged) {
+		j.number = 0
 		return jobs.Progress{Pause: reclaimInterval}, nil
 	}
 	return jobs.Progress{IsDone: isDone}, err
@@ -136,6 +133,7 @@ func (j *layerCleanup) removeNextRanges(ctx context.Context, layer metadata.Laye
 		clear(j.sweeps)
 		return err
 	case len(hasPages) == 0:
+		j.recordFreedSpace(layer.ListUnits())
 		_, err = metastore.Propose(j.Leader, metadata.ForgetLayer{Layer: layer.ID})
 		return err
 	case len(extents) > 0:
@@ -191,61 +189,23 @@ func removeLayerRanges(ctx context.Context, session *initiator.Session, row base
 	return true, session.SetLayers(ctx, []base.LayerRow{row})
 }
 
-// copyNextExtents copies the first of copies home, as far as they have one handle on each unit.
-func (j *layerCleanup) copyNextExtents(ctx context.Context, copies []metadata.HomeCopy) error {
-	var extents []base.Extent
-	copiesByUnit := map[base.UnitID]metadata.HomeCopy{}
-	for _, next := range copies {
-		if previous, found := copiesByUnit[next.Unit]; found && previous.Handle != next.Handle {
-			break
-		}
-		extents, copiesByUnit[next.Unit] = append(extents, next.Extent), next
-	}
-	extents = limitExtents(extents)
-	err := j.runDurably(listExtentUnits(extents), func(ctx context.Context, unit base.UnitID, session *initiator.Session) error {
-		switch source := copiesByUnit[unit]; {
-		case source.Handle == base.PlainHandle:
-			return nil
-		case source.IsHead || j.GetClusterVersion() < base.ClusterVersion8: // Release 0.4.0 lacks COPY CHANGES.
-			return session.CopyHome(ctx, source.Handle, listUnitRanges(extents, unit))
-		default:
-			return session.CopyChanges(ctx, source.Handle, listUnitRanges(extents, unit))
-		}
-	})
-	if errors.Is(err, metadata.ErrNoSpace) {
-		j.spaceError, err = err, nil
-	}
-	if err == nil {
-		err = j.freeZeroExtents(ctx, extents)
-	}
-	if err == nil {
-		j.copyOffset = extents[len(extents)-1].Range.End
-	}
-	return err
-}
-
 // freeZeroExtents frees those of extents that a discard or a rollback has left without data. It recalls only if there are any.
 func (j *layerCleanup) freeZeroExtents(ctx context.Context, extents []base.Extent) error {
 	var readers []base.FileID
 	j.View(func(state *metadata.State) {
-		_, err := state.GetFile(j.file)
-		readers = state.ListLayerReaders(j.file)
-		extents = slices.DeleteFunc(slices.Clone(extents), func(extent base.Extent) bool { return err != nil || state.IsInherited(j.file, extent.Range.Start) })
+		readers, extents = state.ListLayerReaders(j.file), state.ListFreeableParts(j.file, extents)
 	})
 	candidates, err := j.findZeroExtents(extents)
 	if err != nil || len(candidates) == 0 {
 		return err
 	}
 	return j.runWithoutLayouts(ctx, "cleanup of snapshots", readers, func() error {
+		j.View(func(state *metadata.State) { candidates = state.ListFreeableParts(j.file, candidates) }) // An allocation may have preceded the hold.
 		zeros, err := j.findZeroExtents(candidates)
 		if err != nil || len(zeros) == 0 {
 			return err
 		}
-		command := metadata.FreeZeroExtents{File: j.file}
-		for _, extent := range zeros {
-			command.Ranges = append(command.Ranges, extent.Range)
-		}
-		_, err = metastore.Propose(j.Leader, command)
+		_, err = metastore.Propose(j.Leader, metadata.FreeZeroExtents{File: j.file, Ranges: listFileRanges(zeros)})
 		return err
 	})
 }
@@ -293,12 +253,23 @@ func (j *layerCleanup) finishCleanup(ctx context.Context) (isDone bool, err erro
 		return err
 	}
 	var endsLayers bool
-	if j.View(func(state *metadata.State) { endsLayers = state.CanEndLayers(j.file) }); !endsLayers {
+	var units []base.UnitID
+	j.View(func(state *metadata.State) {
+		if layers := state.ListLayers(j.file); len(layers) > 0 {
+			endsLayers, units = state.CanEndLayers(j.file), layers[len(layers)-1].ListUnits()
+		}
+	})
+	if j.recordFreedSpace(units); !endsLayers {
 		err = propose()
 		return isDone, err
 	}
 	err = j.runWithoutLayouts(ctx, "cleanup of snapshots", []base.FileID{j.file}, propose)
 	return isDone, err
+}
+
+// recordFreedSpace precedes the end of a cleanup, after which an allocation no longer waits for its space.
+func (j *layerCleanup) recordFreedSpace(units []base.UnitID) {
+	j.logFailure("cannot record the size of a layer pool", j.recordPoolSizes(units))
 }
 
 // limitExtents returns the first maxLayerStepSize bytes of extents.

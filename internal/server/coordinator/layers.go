@@ -191,6 +191,11 @@ func (c *Coordinator) abandonLayers(layers []metadata.LayerID) {
 // runWithoutLayouts recalls the layouts of all files at once, and calls run while it holds them all. It waits only
 // for layouts and fences, so run is called at most once. The caller has the layer locks, which keeps two calls from deadlocking.
 func (c *Coordinator) runWithoutLayouts(ctx context.Context, operation string, files []base.FileID, run func() error) error {
+	return c.runWithoutLayoutsIn(ctx, operation, files, base.WholeFile(), run)
+}
+
+// runWithoutLayoutsIn is runWithoutLayouts for only bounds of each file.
+func (c *Coordinator) runWithoutLayoutsIn(ctx context.Context, operation string, files []base.FileID, bounds base.FileRange, run func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	held, released := make(chan struct{}, len(files)), make(chan struct{})
@@ -198,9 +203,9 @@ func (c *Coordinator) runWithoutLayouts(ctx context.Context, operation string, f
 	defer group.Wait()
 	defer close(released)
 	for _, id := range files {
-		a := c.newAccess(Requester{}, accessModify, operation, id, base.WholeFile())
+		a := c.newAccess(Requester{}, accessModify, operation, id, bounds)
 		a.attempt = func() (err error) {
-			if c.View(func(state *metadata.State) { err = state.CheckNoLayouts(id) }); err == nil {
+			if c.View(func(state *metadata.State) { err = state.CheckNoLayoutsIn(id, bounds) }); err == nil {
 				held <- struct{}{}
 				<-released
 			}

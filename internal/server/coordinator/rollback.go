@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -64,10 +65,24 @@ func (c *Coordinator) finishRollback(ctx context.Context, id base.FileID) error 
 			break
 		}
 		extents = limitExtents(extents)
-		err, offset = c.zeroThroughLayer(extents), extents[len(extents)-1].Range.End
+		offset = extents[len(extents)-1].Range.End
+		if err = c.advanceRollback(image, base.FileRange{Start: extents[0].Range.Start, End: offset}); err == nil {
+			err = c.zeroThroughLayer(extents)
+		}
+		if errors.Is(err, metadata.ErrNoSpace) {
+			return fmt.Errorf("roll back image %q: %w; free space there, or delete the image's later snapshots", image.Image.Name, err)
+		}
 	}
 	for isDone := false; err == nil && !isDone; {
 		isDone, err = metastore.Propose(c.Leader, metadata.FinishRollback{File: id, Head: image.Layering.Layer})
+	}
+	return err
+}
+
+// advanceRollback precedes the zeroing of bounds, which may need the space of the plain extents.
+func (c *Coordinator) advanceRollback(image metadata.File, bounds base.FileRange) (err error) {
+	for isDone := c.GetClusterVersion() < base.ClusterVersion8; err == nil && !isDone; {
+		isDone, err = metastore.Propose(c.Leader, metadata.AdvanceRollback{File: image.ID, Head: image.Layering.Layer, Zeroed: bounds})
 	}
 	return err
 }

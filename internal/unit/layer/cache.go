@@ -99,13 +99,15 @@ type lockedRegion struct {
 	engine *engine
 	stripe *stripe
 	tree   *tree
+	// usesSpare exempts the change in progress from checkSpareIsKept.
+	usesSpare bool
 }
 
 // lockRegion returns an error, or a region that the caller must unlock.
 func (e *engine) lockRegion(index uint64) (lockedRegion, error) {
 	s := e.cache.getStripe(index)
 	s.Lock()
-	r := lockedRegion{s.regions[index], e, s, e.tree.Load()}
+	r := lockedRegion{s.regions[index], e, s, e.tree.Load(), false}
 	if r.region == nil {
 		var err error
 		if r.region, err = e.readDirectory(index, r.tree); err != nil {

@@ -84,7 +84,7 @@ func (c *checker) checkRegions(checkAbort AbortCheck) error {
 		for index := first; allocation.IsAllocated && index < first+allocation.Length/blockSize; index++ {
 			extent := base.NewRange(base.DeviceOffset(index*base.LayerRegionSize), blockSize)
 			err := e.visitRegions([]base.DeviceRange{extent}, checkAbort, c.checkRegion)
-			if _, isCorrupt := errors.AsType[*store.ChecksumError](err); isCorrupt || errors.Is(err, ErrCorrupt) {
+			if isCorruption(err) {
 				c.isIncomplete = true
 				c.addProblem("region %d: %.300s", index, err)
 			} else if err != nil {
@@ -94,6 +94,11 @@ func (c *checker) checkRegions(checkAbort AbortCheck) error {
 		remaining.Start += base.DeviceOffset(allocation.Length)
 	}
 	return nil
+}
+
+func isCorruption(err error) bool {
+	_, hasWrongChecksum := errors.AsType[*store.ChecksumError](err)
+	return hasWrongChecksum || errors.Is(err, ErrCorrupt)
 }
 
 func (c *checker) addOwner(number blockNumber) {

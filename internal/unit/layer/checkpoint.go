@@ -19,10 +19,19 @@ func (e *engine) isCheckpointUrgentLocked() bool {
 		int64(len(e.dirtyBlocks)) > max(e.cache.limit/blockSize/4, checkpointBatchSize/4)
 }
 
-func (e *engine) checkpointIfDue() error {
-	return e.checkpointIf(func() bool {
-		return e.isCheckpointUrgentLocked() || e.allocator.unreleasedCount > 0 || e.allocator.needsSweep || e.replay.Load() != nil
-	})
+func (e *engine) isCheckpointDueLocked() bool {
+	return e.isCheckpointUrgentLocked() || e.allocator.unreleasedCount > 0 || e.allocator.needsSweep || e.replay.Load() != nil
+}
+
+// runMaintenance is checkpointIf, and the work that may wait for the next one.
+func (e *engine) runMaintenance(isNeededLocked func() bool) error {
+	if err := e.checkpointIf(isNeededLocked); err != nil {
+		return err
+	}
+	if err := e.maintainSpare(); err != nil || !e.needsSync.Swap(false) {
+		return err
+	}
+	return e.device.Sync()
 }
 
 func (e *engine) releaseFreedBlocks() error {

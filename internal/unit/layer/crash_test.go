@@ -122,7 +122,7 @@ func (s *simulation) injectFault(isSync, _ bool) error {
 
 func (s *simulation) restart() {
 	options := layer.Options{Device: s.device, UnitSize: simulatedUnitSize}
-	s.engine = layer.NewEngine(options, layer.Tuning{JournalBlockCount: 4, ReserveBlockCount: 8, IsSynchronous: true, RemovedRule: s.removedRule})
+	s.engine = layer.NewEngine(options, layer.Tuning{JournalBlockCount: 4, ReserveBlockCount: 8, SpareBlockCount: 4, IsSynchronous: true, RemovedRule: s.removedRule})
 	s.changesUntilCrash = s.random.IntN([]int{3, 20, 100, 600}[s.random.IntN(4)])
 }
 
@@ -316,7 +316,7 @@ func countChildren(rows []base.LayerRow, parent base.LayerHandle) int {
 
 // writeBetweenRegions is an AbortCheck that lets guests write during a command.
 func (s *simulation) writeBetweenRegions() error {
-	if len(s.heads) == 0 || s.random.IntN(2) == 0 {
+	if len(s.heads) == 0 || s.random.IntN(2) == 0 || s.engine.IsSpareInUse() { // A first write would be repeated until the command ends.
 		return nil
 	}
 	return s.writeAsGuest()

@@ -231,7 +231,13 @@ func (e *engine) changeRange(addresses base.DeviceRange, data []byte) error {
 		return err
 	}
 	for part := range regionParts(extent) {
-		if err := e.retryWithSpace(func() error { return e.changeRegion(handle, part, skipBytes(data, uint64(part.Start-extent.Start))) }); err != nil {
+		change := func() error { return e.changeRegion(handle, part, skipBytes(data, uint64(part.Start-extent.Start))) }
+		if data == nil {
+			err = e.retryWithSpare(change)
+		} else {
+			err = e.retryWithSpace(func() error { return e.retryAfterRefill(change) })
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -264,6 +270,7 @@ func (e *engine) changeRegion(handle base.LayerHandle, extent base.DeviceRange, 
 	}
 	defer r.unlock()
 	r.changeCount++
+	r.usesSpare = data == nil
 	s, err := r.loadSubtree(handle)
 	for err == nil && !extent.IsEmpty() {
 		var length uint64
@@ -309,10 +316,19 @@ func (e *engine) overwrite(extent base.DeviceRange, data []byte) error {
 	return e.device.Write(data[:extent.Length()], extent.Start)
 }
 
+func (r lockedRegion) overwriteForGuest(extent base.DeviceRange, data []byte) error {
+	if !r.usesSpare {
+		if err := r.engine.checkSpareIsKept(extent); err != nil {
+			return err
+		}
+	}
+	return r.engine.overwrite(extent, data)
+}
+
 func (r lockedRegion) changePartialBlock(s subtree, part base.DeviceRange, data []byte) error {
 	e, current := r.engine, s.root.block.getEntry(getEntryIndex(part.Start))
 	if e.selectAction(current, data, part.Length()) == actionOverwrite {
-		return e.overwrite(base.NewRange(locateOffset(current, part.Start), part.Length()), data)
+		return r.overwriteForGuest(base.NewRange(locateOffset(current, part.Start), part.Length()), data)
 	}
 	merged, start := blockBuffers.Get().(*[blockSize]byte), part.Start&^(blockSize-1)
 	defer blockBuffers.Put(merged)
@@ -341,7 +357,7 @@ func (r lockedRegion) changeBlocks(s subtree, offset base.DeviceOffset, maxCount
 	length := uint64(count) * blockSize
 	switch selected {
 	case actionOverwrite:
-		return length, e.overwrite(base.NewRange(locateOffset(entries.getEntry(first), offset), length), data)
+		return length, r.overwriteForGuest(base.NewRange(locateOffset(entries.getEntry(first), offset), length), data)
 	case actionMarkZero:
 		return length, r.replaceEntries(s, first, count, entryZero|entryIsOwned)
 	}
@@ -349,7 +365,7 @@ func (r lockedRegion) changeBlocks(s subtree, offset base.DeviceOffset, maxCount
 	if err != nil {
 		return 0, err
 	}
-	if err := e.overwrite(run.getRange(), data); err != nil {
+	if err := r.overwriteForGuest(run.getRange(), data); err != nil {
 		e.abandonBlocks(run)
 		return 0, err
 	}

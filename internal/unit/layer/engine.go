@@ -27,6 +27,7 @@ const (
 type tuning struct {
 	journalBlockCount uint64 // Of a new format.
 	reserveBlockCount uint64
+	spareBlockCount   uint64
 	dataBlockLimit    uint64
 	// isSynchronous starts no goroutine, so callers do all maintenance once they lack space.
 	isSynchronous bool
@@ -41,7 +42,7 @@ const (
 	phaseServing
 )
 
-// engine implements Volume. Locks are taken in the order tableMutex, phaseMutex, a stripe, checkpointMutex,
+// engine implements Volume. Locks are taken in the order tableMutex, phaseMutex, spare.mutex, a stripe, checkpointMutex,
 // refillMutex, superblockMutex, journal.writeMutex, mutex. A redirection takes only its stripe and mutex.
 type engine struct {
 	// Constant.
@@ -65,6 +66,7 @@ type engine struct {
 	tree       atomic.Pointer[tree]
 
 	cache cache
+	spare spareArea
 
 	checkpointMutex sync.Mutex
 	// replay has the recovered changes to pages and directories, until the first checkpoint has written them.
@@ -74,6 +76,8 @@ type engine struct {
 	savedSuperblock superblock
 
 	checkMutex sync.Mutex
+	// needsSync is set by changes that no initiator flushes. Without a flush, the secondary lags until the next heartbeat.
+	needsSync atomic.Bool
 
 	// mutex guards the fields below, and changes to the words of any metadataBlock. It is never held across I/O.
 	mutex       sync.Mutex
@@ -95,6 +99,7 @@ func newEngine(options Options) *engine {
 		device:   options.Device, unitSize: options.UnitSize, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		refillRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1), getPoolLimit: options.GetPoolLimit,
 	}
+	e.spareBlockCount = computeSpareBlockCount(options.UnitSize)
 	e.cache.limit = int64(cmp.Or(options.CacheSize, DefaultCacheSize))
 	e.lifetime, e.cancel = context.WithCancelCause(context.Background())
 	e.tree.Store(new(tree))
@@ -161,6 +166,7 @@ func (e *engine) format() error {
 func (e *engine) startService() {
 	e.cache.stripes = new([stripeCount]stripe)
 	e.log.buffer = make([]byte, journalWriteBlockCount*blockSize)
+	e.spare.blocks = e.locateSpareArea()
 	e.publishTree()
 	e.phase.Store(uint32(phaseServing))
 	if e.isSynchronous {
@@ -171,7 +177,7 @@ func (e *engine) startService() {
 	e.workers.Go(func() {
 		ticker := time.NewTicker(releaseInterval)
 		defer ticker.Stop()
-		e.runWorker(e.checkpointRequests, ticker.C, e.checkpointIfDue)
+		e.runWorker(e.checkpointRequests, ticker.C, func() error { return e.runMaintenance(e.isCheckpointDueLocked) })
 	})
 }
 

@@ -11,9 +11,9 @@ type Engine = engine
 
 // Tuning has the parameters of a test's engine. Zero selects the default.
 type Tuning struct {
-	JournalBlockCount, ReserveBlockCount, DataBlockLimit uint64
-	IsSynchronous                                        bool
-	RemovedRule                                          string
+	JournalBlockCount, ReserveBlockCount, SpareBlockCount, DataBlockLimit uint64
+	IsSynchronous                                                         bool
+	RemovedRule                                                           string
 }
 
 var Rules = []rule{
@@ -25,17 +25,23 @@ var Rules = []rule{
 func NewEngine(options Options, t Tuning) *Engine {
 	e := newEngine(options)
 	e.tuning = tuning{
-		cmp.Or(t.JournalBlockCount, e.journalBlockCount), cmp.Or(t.ReserveBlockCount, e.reserveBlockCount), cmp.Or(t.DataBlockLimit, e.dataBlockLimit),
-		t.IsSynchronous, rule(t.RemovedRule),
+		cmp.Or(t.JournalBlockCount, e.journalBlockCount), cmp.Or(t.ReserveBlockCount, e.reserveBlockCount), cmp.Or(t.SpareBlockCount, e.spareBlockCount),
+		cmp.Or(t.DataBlockLimit, e.dataBlockLimit), t.IsSynchronous, rule(t.RemovedRule),
 	}
 	return e
 }
 
+// Checkpoint also does the maintenance that follows one.
 func (e *engine) Checkpoint() error {
-	return e.checkpointIf(func() bool { return e.getPhase() == phaseServing })
+	if e.getPhase() != phaseServing {
+		return nil
+	}
+	return e.runMaintenance(func() bool { return true })
 }
 
 func (e *engine) RefillReserve() error { return e.refillReserve() }
+
+func (e *engine) IsSpareInUse() bool { return e.spare.userCount.Load() > 0 }
 
 // EvictRegion drops the clean blocks of a region.
 func (e *engine) EvictRegion(index uint64) {

@@ -49,7 +49,7 @@ func TestStoredFormatIsStable(t *testing.T) {
 	f.writeValue(2, 1, 0)
 	f.flush()
 	hash := crc32.NewIEEE()
-	for _, offset := range device.listAllocatedBlocks(base.DeviceRange{End: memoryAreas.Pool.End}) {
+	for _, offset := range device.listAllocatedBlocks(base.DeviceRange{End: memoryAreas.Pool.End - memorySpareBlockCount*blockSize}) {
 		fmt.Fprint(hash, offset, *device.current[offset])
 	}
 	require.Equal(t, hash.Sum32(), 3709973900)

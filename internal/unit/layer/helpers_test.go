@@ -24,7 +24,10 @@ func newFixture(t testing.TB, options layer.Options, tuning layer.Tuning) *fixtu
 	return f
 }
 
-const memoryUnitSize = 8 * regionSize
+const (
+	memoryUnitSize        = 8 * regionSize
+	memorySpareBlockCount = 32
+)
 
 var (
 	wholeUnit   = []base.DeviceRange{{End: memoryUnitSize}}
@@ -34,7 +37,7 @@ var (
 // newMemoryFixture has no background work.
 func newMemoryFixture(t *testing.T, dataBlockLimit uint64) (*fixture, *memoryDevice) {
 	device := newMemoryDevice()
-	tuning := layer.Tuning{JournalBlockCount: 16, ReserveBlockCount: 64, DataBlockLimit: dataBlockLimit, IsSynchronous: true}
+	tuning := layer.Tuning{JournalBlockCount: 16, ReserveBlockCount: 64, SpareBlockCount: memorySpareBlockCount, DataBlockLimit: dataBlockLimit, IsSynchronous: true}
 	return newFixture(t, layer.Options{Device: device, UnitSize: memoryUnitSize}, tuning), device
 }
 

@@ -81,7 +81,7 @@ func (r lockedRegion) commit() error { return r.engine.commit(&r.stripe.transact
 // Metadata may use the whole pool, so that discards and COPY HOME work when data no longer fits.
 func (r lockedRegion) allocateBlock(content *words) (*metadataBlock, error) {
 	e, t := r.engine, &r.stripe.transaction
-	run, err := e.takeBlocks(1, e.pool.count)
+	run, err := e.takeBlocks(1, e.getUsableBlockCount())
 	if err != nil {
 		return nil, err
 	}

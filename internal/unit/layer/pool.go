@@ -8,7 +8,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
 // bitmapGrowth is the number of bitmap blocks that are written at once. They describe 1 GiB.
@@ -92,7 +91,7 @@ func (e *engine) takeBlocks(maxCount, limit uint64) (blockRun, error) {
 		e.mutex.Lock()
 		if a.usedCount >= limit {
 			e.mutex.Unlock()
-			return blockRun{}, fmt.Errorf("%w: all %d bytes of the layer pool are used", store.ErrNoSpace, limit*blockSize)
+			return blockRun{}, fmt.Errorf("%w: its limit is %d bytes", errPoolFull, limit*blockSize)
 		}
 		if a.reserveCount > 0 {
 			break
@@ -122,7 +121,7 @@ func (e *engine) takeBlocks(maxCount, limit uint64) (blockRun, error) {
 func (e *engine) checkpointIfReserveIsEmpty() error {
 	a := &e.allocator
 	e.mutex.Lock()
-	isExhausted := a.reserveCount == 0 && a.usedCount+a.unreleasedCount >= e.pool.count
+	isExhausted := a.reserveCount == 0 && a.usedCount+a.unreleasedCount >= e.getUsableBlockCount()
 	e.mutex.Unlock()
 	if !isExhausted {
 		return nil
@@ -209,7 +208,7 @@ func (e *engine) listFreeRuns(start, end uint, maxCount uint64) (runs []blockRun
 		} else {
 			index = max(index, unavailable.Len())
 		}
-		if index >= min(end, uint(e.pool.count)) {
+		if index >= min(end, uint(e.getUsableBlockCount())) {
 			break
 		}
 		runs = appendRun(runs, blockRun{e.pool.first + blockNumber(index), 1})

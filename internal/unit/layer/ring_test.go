@@ -70,12 +70,13 @@ func TestScatteredOverwritesTakeLittleSpaceAndReturnIt(t *testing.T) {
 	f, device := newRingFixture(t, unitSize, ring.NewSimulatedDisk(), layer.Tuning{})
 	areas, ranges := layer.GetAreas(unitSize), []base.DeviceRange{{End: unitSize}}
 	f.setLayer(2, 1, base.LayerLive)
+	spareBytes := device.countAllocatedBytes(t, areas.Pool)
 	formatBytes, indexes := device.writtenBytes.Load(), newRandom(1).Perm(unitSize / blockSize)[:changedCount]
 	for _, index := range indexes {
 		f.writeValue(2, uint64(index), 1)
 	}
 	require.NoError(t, f.Checkpoint())
-	spaceRatio := float64(device.countAllocatedBytes(t, areas.Directory.Join(areas.Pool))) / (changedCount * blockSize)
+	spaceRatio := float64(device.countAllocatedBytes(t, areas.Directory.Join(areas.Pool))-spareBytes) / (changedCount * blockSize)
 	t.Logf("per changed byte: %.2f stored, %.2f written", spaceRatio, float64(device.writtenBytes.Load()-formatBytes)/(changedCount*blockSize))
 	if spaceRatio > 1.4 {
 		t.Errorf("overwriting 2%% took %.2f times those bytes, expected at most 1.4", spaceRatio)

@@ -120,9 +120,16 @@ func (e *engine) SetLayers(rows []base.LayerRow) error {
 	}
 	e.tableMutex.Lock()
 	defer e.tableMutex.Unlock()
-	defer e.publishTree()
+	err := e.setRows(rows)
+	if e.publishTree(); err != nil || e.tree.Load().layerCount == 0 {
+		return err
+	}
+	return e.maintainSpare() // Before the first redirection can take that space.
+}
+
+func (e *engine) setRows(rows []base.LayerRow) error {
 	for _, row := range rows {
-		if err := e.setRow(row); err != nil {
+		if err := e.retryWithSpare(func() error { return e.setRow(row) }); err != nil {
 			return fmt.Errorf("set layer %d: %w", row.Handle, err)
 		}
 	}

@@ -40,6 +40,9 @@ type Volume interface {
 	TryRead(buffer []byte, address base.DeviceOffset) bool
 	// Write stores data at address, whose handle is not 0.
 	Write(data []byte, address base.DeviceOffset) error
+	// PreparePlainWrite precedes each write through handle 0. It fails if that would take space which is reserved for
+	// the changes that free space. Unless one of those has found the store full, it costs one atomic load.
+	PreparePlainWrite(extent base.DeviceRange) error
 	// Deallocate makes addresses, whose handle is not 0, read as zeros.
 	Deallocate(addresses base.DeviceRange) error
 	// AllocationStatus describes a non-empty prefix of addresses, whose handle is not 0.

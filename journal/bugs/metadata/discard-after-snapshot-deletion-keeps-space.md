@@ -1,4 +1,4 @@
-# Discard after snapshot deletion keeps space (open)
+# Discard after snapshot deletion keeps space
 
 A model tester found it in 0.4.0.
 
@@ -8,4 +8,8 @@ A model tester found it in 0.4.0.
 
 **Cause.** Only `endLayers` lowers `PlainFrom`, so a discard zeroes those extents and requests no cleanup.
 
-**Test.** The script `discard_after_snapshot_deletion_keeps_space`.
+**Fix.** From cluster version 8, each cleanup [makes plain](../../decisions/layer-space.md) the extents that only the head sees.
+
+**Cost.** Such a cleanup recalls those ranges.
+
+**Test.** `TestDiscardFreesWhatOnlyADeletedSnapshotHasSeen`, and the script `discard_after_snapshot_deletion_keeps_space`.

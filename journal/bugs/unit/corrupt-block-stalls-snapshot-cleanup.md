@@ -1,4 +1,4 @@
-# Corrupt block stalls snapshot cleanup (open)
+# Corrupt block stalls snapshot cleanup
 
 A model tester found it in 0.4.0.
 
@@ -8,4 +8,8 @@ A model tester found it in 0.4.0.
 
 **Cause.** The cleanup postpones only a lack of space, and repeats the same step after any other error.
 
-**Test.** The script `corrupt_block_stalls_snapshot_cleanup`.
+**Fix.** A copy leaves only the corrupt block in the pool. The leader repeats that range last, and `status` names the image and those bytes, at most 256 MiB.
+
+**Cost.** None without corruption.
+
+**Test.** `TestCopyLeavesOnlyACorruptBlockInThePool`, and the script `corrupt_block_stalls_snapshot_cleanup`.

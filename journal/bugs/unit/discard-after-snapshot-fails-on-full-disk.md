@@ -1,4 +1,4 @@
-# Discard after snapshot fails on full disk (open)
+# Discard after snapshot fails on full disk
 
 A model tester found it in 0.4.0.
 
@@ -8,4 +8,8 @@ A model tester found it in 0.4.0.
 
 **Cause.** `zeroKeptBlocks` precedes the free, and needs map pages, for which there is no reserve.
 
-**Test.** The script `discard_after_snapshot_fails_on_full_disk`.
+**Fix.** A discard takes its pages from the [spare area](../../decisions/layer-space.md).
+
+**Cost.** A unit with layers takes 16 to 64 MiB more. Each plain write reads one more atomic value. A discard of over 3 to 15 GiB that frees nothing can still exhaust that area.
+
+**Test.** `TestDiscardOnAFullDiskUsesTheSpareAreaWhichWritesThenRefill`, and the script `discard_after_snapshot_fails_on_full_disk`.

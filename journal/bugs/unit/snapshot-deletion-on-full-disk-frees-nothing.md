@@ -1,4 +1,4 @@
-# Snapshot deletion on full disk frees nothing (open)
+# Snapshot deletion on full disk frees nothing
 
 A model tester found it in 0.4.0.
 
@@ -8,4 +8,8 @@ A model tester found it in 0.4.0.
 
 **Cause.** `CopyHome` frees a region only after it has copied all of it, and a block whose home was never written needs new space.
 
-**Test.** The script `snapshot_deletion_on_full_disk_frees_nothing`.
+**Fix.** On a full disk, a copy frees the blocks whose home is allocated, and fills the holes with that space, or with the [spare area](../../decisions/layer-space.md). An image may be relocated while only that copy is unfinished.
+
+**Cost.** None while there is space.
+
+**Test.** `TestCopyOnAFullDiskFreesEveryPoolBlock`, `TestImageLeavesAUnitOnWhichItsCopyHomeIsPending`, and the script `snapshot_deletion_on_full_disk_frees_nothing`.

@@ -1,4 +1,4 @@
-# Trim of clone on full disk gets ENOSPC (open)
+# Trim of clone on full disk gets ENOSPC
 
 A model tester found it in 0.4.0.
 
@@ -6,6 +6,10 @@ A model tester found it in 0.4.0.
 
 **Symptom.** The discard gets `ENOSPC`.
 
-**Cause.** Zeroing inherited data needs a map page for each region. That is from the code, and was not traced.
+**Cause.** Zeroing inherited data needs a map page for each region.
 
-**Test.** The script `trim_of_clone_on_full_disk_gets_enospc`.
+**Fix.** A discard takes its pages from the [spare area](../../decisions/layer-space.md).
+
+**Cost.** A unit with layers takes 16 to 64 MiB more. Each plain write reads one more atomic value. A discard of over 3 to 15 GiB that frees nothing can still exhaust that area.
+
+**Test.** `TestDiscardOnAFullDiskUsesTheSpareAreaWhichWritesThenRefill`, and the script `trim_of_clone_on_full_disk_gets_enospc`.

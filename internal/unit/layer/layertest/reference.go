@@ -290,6 +290,9 @@ func (*Reference) Recover() error { return nil }
 // TryRead implements layer.Volume.
 func (*Reference) TryRead([]byte, base.DeviceOffset) bool { return false }
 
+// PreparePlainWrite implements layer.Volume.
+func (*Reference) PreparePlainWrite(base.DeviceRange) error { return nil }
+
 // WriteJournal implements layer.Volume.
 func (*Reference) WriteJournal() error { return nil }
 
