@@ -66,6 +66,26 @@ func TestFilesPerHostAreLimitedAcrossSnapshots(t *testing.T) {
 	requireEqual(f, "error after a removal", sendRequest(sender, newLongSymlink(0)), nil)
 }
 
+func TestClusterLimitReducesTheLimitOfEachHost(t *testing.T) {
+	const linkWeight = 16
+	f := &fixture{NewVersion1State(), t}
+	t.Cleanup(f.requireConsistent)
+	mustApply(f, RaiseClusterVersion{base.ClusterVersion7})
+	sender, linkCount := f.newSender("host0"), ResourceFiles.GetReducedLimit()/linkWeight
+	for index := range linkCount {
+		requireEqual(f, "error", sendRequest(sender, newLongSymlink(index)), nil)
+	}
+	otherUsage := ResourceFiles.GetClusterLimit() - f.GetClusterUsage(ResourceFiles)
+	f.tallies.hostUsage[ResourceFiles].Add("other hosts", otherUsage)
+	requireEqual(f, "error at version 7", sendRequest(sender, newLongSymlink(linkCount)), nil)
+
+	mustApply(f, RaiseClusterVersion{base.ClusterVersion8})
+	requireEqual(f, "is refused at the cluster's limit", errors.Is(sendRequest(sender, newLongSymlink(-1)), ErrLimit), true)
+	requireEqual(f, "error of a host below the reduced limit", sendRequest(f.newSender("host1"), newLongSymlink(-2)), nil)
+	f.tallies.hostUsage[ResourceFiles].Add("other hosts", -otherUsage)
+	requireEqual(f, "error below the cluster's limit", sendRequest(sender, newLongSymlink(-1)), nil)
+}
+
 func TestSlotsAndStoredResultsPerHostAreLimited(t *testing.T) {
 	f := newFixture(t, 0)
 	sender := f.newSender("host0")

@@ -13,9 +13,12 @@ const (
 	maxJobWarnings      = 5
 )
 
-// listUsageWarnings names the hosts that are near a limit, and the background jobs that fail.
+// listUsageWarnings names the limits that a host or the cluster is near, and the background jobs that fail.
 func (l leader) listUsageWarnings() (warnings []string) {
 	for resource := range metadata.ResourceCount {
+		if usage := l.state.GetClusterUsage(resource); usage >= resource.GetClusterLimit()/100*limitWarningPercent {
+			warnings = append(warnings, fmt.Sprintf("all hosts together have %d %v, and from %d each may have only %d", usage, resource, resource.GetClusterLimit(), resource.GetReducedLimit()))
+		}
 		for host, usage := range l.state.ScanHostUsage(resource) {
 			if usage*100 >= resource.Limit()*limitWarningPercent {
 				warnings = append(warnings, fmt.Sprintf("host %s has %d %v, and its limit is %d", host, usage, resource, resource.Limit()))

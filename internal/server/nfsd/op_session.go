@@ -59,9 +59,14 @@ func (c *compound) createSession(arguments *nfsv4.CreateSession4args) error {
 // shrinks at half of the host's limit, so that many clients can share the other half.
 func (c *compound) getSlotAllowance() uint32 {
 	const reducedSlotCount = 16
-	var usage int64
-	c.coordinator.View(func(state *metadata.State) { usage = state.GetHostUsage(c.peer.Host, metadata.ResourceSlots) })
-	if usage >= metadata.ResourceSlots.Limit()/2 {
+	var usage, limit int64
+	c.coordinator.View(func(state *metadata.State) {
+		usage, limit = state.GetHostUsage(c.peer.Host, metadata.ResourceSlots), metadata.ResourceSlots.Limit()
+		if state.IsAtClusterLimit(metadata.ResourceSlots) {
+			limit = metadata.ResourceSlots.GetReducedLimit()
+		}
+	})
+	if usage >= limit/2 {
 		return reducedSlotCount
 	}
 	return maxSlotCount
