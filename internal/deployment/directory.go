@@ -85,6 +85,18 @@ func (d Directory) checkRole(identity pki.Identity) error {
 	return nil
 }
 
+// checkRevocation fails if a node has credentials from before the end of a rotation of the authority, which skips the
+// nodes that are not in the description. Without the authority's file, which may be kept elsewhere, it checks nothing.
+func (d Directory) checkRevocation(nodes []NodeSummary) error {
+	authority, err := d.loadAuthority()
+	for _, node := range nodes {
+		if path := d.CredentialsPath(node.Name); err == nil && authority.HasRevoked(path) {
+			return fmt.Errorf("%s is from a revoked or another certificate authority; delete it, and repeat the command to issue a new one", path)
+		}
+	}
+	return nil
+}
+
 func (d Directory) ensureCredentials(identity pki.Identity) error {
 	if isPresent(d.CredentialsPath(identity.Name)) {
 		return nil

@@ -48,6 +48,9 @@ func (d Directory) Generate(description Description, hooks Hooks) error {
 			return err
 		}
 	}
+	if err := d.checkRevocation(description.ListNodes()); err != nil {
+		return err
+	}
 	if err := config.Save(d.DescriptionPath(), &description); err != nil {
 		return err
 	}

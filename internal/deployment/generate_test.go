@@ -83,6 +83,27 @@ func TestNameOfAnotherRoleChangesNoFile(t *testing.T) {
 	}
 }
 
+func TestRevokedCredentialsAreNotKept(t *testing.T) {
+	directory, description := Directory(t.TempDir()), loadExample(t)
+	require.NoError(t, directory.Generate(description, Hooks{}))
+	for _, stage := range []AuthorityStage{StagePrepare, StageSwitch} {
+		require.NoError(t, directory.EnterAuthorityStage(stage))
+		require.NoError(t, directory.Generate(description, Hooks{}))
+	}
+	require.NoError(t, directory.EnterAuthorityStage(StageFinish))
+	revokedPath := directory.CredentialsPath("host0")
+	for _, node := range description.ListNodes() {
+		if node.Name != "host0" {
+			require.NoError(t, directory.IssueCredentials(node.Identity, time.Hour))
+		}
+	}
+	if err := directory.Generate(description, Hooks{}); err == nil || !strings.Contains(err.Error(), revokedPath) {
+		t.Fatalf("Generate returned %v, expected an error that names %s", err, revokedPath)
+	}
+	require.NoError(t, os.Remove(revokedPath))
+	require.NoError(t, directory.Generate(description, Hooks{}))
+}
+
 func TestUnsupportedChanges(t *testing.T) {
 	for expected, change := range map[string]func(*Description){
 		"":                                   func(d *Description) { d.Servers[2].Name, d.Hosts[0].Address = "server3", "host0.example" },

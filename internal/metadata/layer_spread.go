@@ -39,6 +39,9 @@ func (s *State) FindSpreadStep(snapshot Snapshot) (SpreadStep, error) {
 		if slices.ContainsFunc(s.listFlatCopies(snapshot.ID), func(other Snapshot) bool { return other.HomeUnit == unit.ID }) {
 			continue
 		}
+		if snapshot.Placement.Striped { // Its clone would be striped too, and could not be relocated.
+			return SpreadStep{}, fmt.Errorf("%w: %q is striped, so its clones use all units already", ErrInvalid, snapshot.Image.Name)
+		}
 		name := fmt.Sprintf("%s.%s.%s", template.Image.Name, snapshot.Name, unit.Name)
 		image, _ := s.Lookup(RootID, name) // The creation of the clone reports an invalid name.
 		if image.ID == 0 {

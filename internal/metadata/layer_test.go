@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -143,6 +144,16 @@ func TestFenceOfCloneWaitsForInheritedUnits(t *testing.T) {
 	mustApply(f, BeginFence{Key: client.Key})
 	mustApply(f, ConfirmFence{Unit: f.mustGetFile(clone).HomeUnit, Keys: []base.Key{client.Key}})
 	requireEqual(f, "layout count", len(f.ListFileLayouts(clone)), 1)
+}
+
+func TestSpreadOfStripedSnapshotCreatesNoClone(t *testing.T) {
+	f := newFixture(t, 3)
+	image := mustApply(f, CreateImage{Directory: RootID, Name: "image", Size: 1 << 30, Placement: Placement{Striped: true}}).ID
+	f.writeExtent(image, 0)
+	snapshot, err := f.GetSnapshot(f.createSnapshot(image, "first"))
+	requireEqual(f, "GetSnapshot error", err, nil)
+	_, err = f.FindSpreadStep(snapshot)
+	requireEqual(f, "is refused", errors.Is(err, ErrInvalid), true)
 }
 
 func TestNewTermAbandonsPreparedLayers(t *testing.T) {

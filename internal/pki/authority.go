@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/atomicfile"
@@ -70,6 +71,15 @@ func (a *Authority) Save(path string) error { return saveKeyPair(path, a.key, a.
 // TrustAuthority makes credentials issued from now on also accept the certificates of other.
 func (a *Authority) TrustAuthority(other *Authority) {
 	a.trustedCertificates = append(a.trustedCertificates, other.certificate.Raw)
+}
+
+// HasRevoked reports whether the file at path has a certificate that no authority that a trusts has signed.
+func (a *Authority) HasRevoked(path string) bool {
+	pair, err := loadKeyPair(path)
+	return err == nil && !slices.ContainsFunc(a.trustedCertificates, func(encoded []byte) bool {
+		trusted, err := x509.ParseCertificate(encoded)
+		return err == nil && pair.Leaf.CheckSignatureFrom(trusted) == nil
+	})
 }
 
 // IssueCredentials writes a credentials file for identity, with a new key, to path.

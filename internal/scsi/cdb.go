@@ -126,6 +126,11 @@ func NewSynchronizeCache() CDB { return CDB{byte(OpSynchronizeCache10)} }
 // NewTestUnitReady returns TEST UNIT READY.
 func NewTestUnitReady() CDB { return CDB{byte(OpTestUnitReady)} }
 
+// NewModeSense returns MODE SENSE (6) for the current values of one mode page, without block descriptors.
+func NewModeSense(page, allocationLength byte) CDB {
+	return CDB{byte(OpModeSense6), 0x08, page, 0, allocationLength}
+}
+
 // NewReadCapacity returns READ CAPACITY (16).
 func NewReadCapacity(allocationLength uint32) CDB {
 	return newBlockCDB(OpServiceActionIn16, ServiceActionReadCapacity16, 0, allocationLength)

@@ -52,7 +52,10 @@ func (p probe) run(ctx context.Context, overwrite bool) (size uint64, err error)
 	case err != nil:
 	case deviceSize < minDeviceSize:
 		err = fmt.Errorf("it has %d bytes, fewer than %d", deviceSize, minDeviceSize)
-	case !overwrite:
+	default:
+		err = checkQueueErrorManagement(ctx, p.session)
+	}
+	if err == nil && !overwrite {
 		err = checkEmpty(ctx, p.session, deviceSize, time.Now().Add(scanTimeout))
 	}
 	if err == nil {
@@ -109,7 +112,7 @@ func (p probe) removeExistingKeys(ctx context.Context, overwrite bool) error {
 		return err
 	}
 	if !overwrite {
-		return fmt.Errorf("it has %d registered keys, so it may be in use; pass --overwrite to erase it", len(keys))
+		return fmt.Errorf("it has %d registered keys, so it may be in use, or an earlier 'unit add' was interrupted; pass --overwrite to erase it", len(keys))
 	}
 	err = p.register(ctx, p.session, p.key)
 	if err != nil {
@@ -233,6 +236,26 @@ func checkPersistence(ctx context.Context, session *initiator.Session) error {
 	}
 	if capabilities[2]&0x01 == 0 {
 		return errors.New("it does not support APTPL, so a power loss would undo every fence")
+	}
+	return nil
+}
+
+// checkQueueErrorManagement requires QERR = 00b in the control mode page (SPC-4 §7.5.8), if there is one. With another
+// value a CHECK CONDITION aborts the other commands of its nexus, which get neither a status nor a unit attention (SAM-5 §5.6).
+func checkQueueErrorManagement(ctx context.Context, session *initiator.Session) error {
+	const controlPage, headerSize, maxSize = 0x0a, 4, 255
+	data, err := session.Query(ctx, scsi.NewModeSense(controlPage, maxSize), headerSize, maxSize)
+	if scsi.GetSense(err).Key == scsi.IllegalRequest {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read its control mode page: %w", err)
+	}
+	page := data[min(headerSize+int(data[3]), len(data)):] // It follows the block descriptors.
+	if len(page) < 4 || page[0]&0x7f != controlPage {
+		return nil
+	}
+	if queueErrorManagement := page[3] >> 1 & 0x03; queueErrorManagement != 0 {
+		return fmt.Errorf("its control mode page has QERR = %02bb, so an error would abort other commands without a status; set QERR to 0 on the target", queueErrorManagement)
 	}
 	return nil
 }

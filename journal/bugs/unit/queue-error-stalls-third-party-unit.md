@@ -1,4 +1,4 @@
-# A target that aborts its queue at an error stalls its unit (open)
+# A target that aborts its queue at an error stalls its unit
 
 Found by a model tester.
 
@@ -6,4 +6,9 @@ Found by a model tester.
 
 **Cause.** A session repeats its outstanding commands only after a report of a reset or of cleared commands. The commands of the nexus that got the CHECK CONDITION are aborted with neither (SAM-5 §5.6), and nothing reads QERR.
 
-**Test.** `test/reproductions/testdata/silently_aborted_commands_stall_unit.py --queue-error`.
+**Fix.** `unit add` reads the control mode page, and refuses a QERR other than 0. A target without that page is accepted.
+Ending the session at every CHECK CONDITION was the alternative, but a full thin target would then cost a login and a replay for each rejected write.
+
+**Cost.** One command in `unit add`. A target that is in use is not checked again.
+
+**Test.** The proxy now also reports its QERR in `test/reproductions/testdata/silently_aborted_commands_stall_unit.py --queue-error`.
