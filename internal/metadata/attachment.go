@@ -45,6 +45,8 @@ type Attachment struct {
 	Tables TableState `since:"7"`
 	// IsOpenLost means that its client was deleted with the image open, and its user is not known to have ended.
 	IsOpenLost bool `since:"8"`
+	// FenceCount rises whenever WasFenced is set.
+	FenceCount uint32 `since:"8"`
 }
 
 // IsInUse reports whether a is a member, silent or not, or is open for writing.
@@ -281,8 +283,27 @@ func (s *State) endAttachment(attachment Attachment) {
 func (s *State) markAttachmentFenced(layout Layout) {
 	if attachment, found := s.attachments.Get(layout.File, layout.Attachment); found && s.hasRoles() && len(layout.Write) > 0 {
 		attachment.WasFenced = true
+		if s.GetClusterVersion() >= base.ClusterVersion8 {
+			attachment.FenceCount++
+		}
 		s.storeAttachment(attachment)
 	}
+}
+
+// ConfirmReplay clears WasFenced after a sync of the attachment's user, unless another fence has followed the start of that sync.
+type ConfirmReplay struct {
+	File       base.FileID
+	Attachment base.AttachmentID
+	// FenceCount is the attachment's from before the sync.
+	FenceCount uint32
+}
+
+func (c ConfirmReplay) apply(s *State) (None, error) {
+	if attachment, found := s.attachments.Get(c.File, c.Attachment); found && attachment.FenceCount == c.FenceCount {
+		attachment.WasFenced = false
+		s.storeAttachment(attachment)
+	}
+	return None{}, nil
 }
 
 func (s *State) deleteAttachment(attachment Attachment) {

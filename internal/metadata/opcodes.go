@@ -119,6 +119,7 @@ var commandTypes = [...]commandType{
 	110: describe[AllowRestore]().since(base.ClusterVersion7),
 	111: describe[UseRestorePermission]().since(base.ClusterVersion7),
 	112: describe[RecordTableLoad]().since(base.ClusterVersion7).with(TraitWakesNobody),
+	113: describe[ConfirmReplay]().since(base.ClusterVersion8).with(TraitWakesNobody),
 
 	120: describe[AssignHistory]().since(base.ClusterVersion2),
 	121: describe[RecordDisks]().since(base.ClusterVersion2),

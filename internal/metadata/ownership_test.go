@@ -217,6 +217,16 @@ func TestImageIsGivenBackOnlyToASourceThatYielded(t *testing.T) {
 			mustApply(f.fixture, f.newWrite(f.holder))
 			f.fenceHost(0)
 		}},
+		"source has synced since its fence": {force: true, expected: RoleHolder, beforeTake: func(f *imageFixture) {
+			mustApply(f.fixture, f.newWrite(f.holder))
+			f.fenceHost(0)
+			mustApply(f.fixture, ConfirmReplay{f.image, f.holder.Attachment, 1})
+		}},
+		"source was fenced during its sync": {force: true, expected: RoleRevoked, beforeTake: func(f *imageFixture) {
+			mustApply(f.fixture, f.newWrite(f.holder))
+			f.fenceHost(0)
+			mustApply(f.fixture, ConfirmReplay{f.image, f.holder.Attachment, 0})
+		}},
 		"another has taken it": {force: true, expected: RoleYielded, afterTake: func(f *imageFixture) {
 			forget(f, "owner2")
 			f.open(f.newOpen(2, guestIntent, Answers{}), RoleHolder)

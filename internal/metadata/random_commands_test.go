@@ -187,6 +187,7 @@ func (g *commandGenerator) listImageCommands(client Client, file File) []weighte
 		weighCommand(g, 2, AllowRestore{File: file.ID}),
 		weighCommand(g, 2, UseRestorePermission{File: file.ID, Host: client.Host, Owner: owner}),
 		weighCommand(g, 2, RecordTableLoad{File: file.ID, Attachment: attachment.ID}),
+		weighCommand(g, 2, ConfirmReplay{File: file.ID, Attachment: attachment.ID, FenceCount: attachment.FenceCount}),
 		weighCommand(g, 10, StartDestination{File: file.ID, Attachment: attachment.ID}),
 		weighCommand(g, 3, RefuseDestination{File: file.ID, Attachment: attachment.ID}),
 	}

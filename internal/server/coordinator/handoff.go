@@ -142,10 +142,16 @@ func (c *Coordinator) askOlderMembers(ctx context.Context, file base.FileID, id 
 	return stage == HandoffStart || hasReadyMember || hasRecordedHandoff(c.GetOwnership(file), id), nil
 }
 
+// queryHandoff records that a fenced member has nothing to replay, since it syncs before it is ready for HandoffJoin.
 func (c *Coordinator) queryHandoff(ctx context.Context, member metadata.Attachment, stage HandoffStage) HandoffAnswer {
-	return c.queryMemberClient(ctx, member, 0, func(ctx context.Context, client base.ClientID) (HandoffAnswer, error) {
+	answer := c.queryMemberClient(ctx, member, 0, func(ctx context.Context, client base.ClientID) (HandoffAnswer, error) {
 		return c.config.Recaller.QueryHandoff(ctx, client, member.File, member.Owner, stage)
 	})
+	if answer == HandoffReady && stage == HandoffJoin && member.WasFenced && c.GetClusterVersion() >= base.ClusterVersion8 {
+		// After a failure, a take revokes the member instead of letting it yield.
+		_, _ = metastore.Propose(c.Leader, metadata.ConfirmReplay{File: member.File, Attachment: member.ID, FenceCount: member.FenceCount})
+	}
+	return answer
 }
 
 // queryMemberClient calls query once, unless member is gone or its client has been silent for at least minSilenceTimeout.

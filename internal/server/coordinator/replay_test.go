@@ -58,6 +58,9 @@ func TestDisplacementWaitsForTheReplayOfALiveHolder(t *testing.T) {
 				if remainingCount := recaller.pendingCount.Load(); remainingCount >= 0 && pendingCount != endlessCount || remainingCount == pendingCount {
 					t.Errorf("%d of %d pending answers were not awaited", remainingCount, pendingCount)
 				}
+				if attachment := f.GetOwnership(image).Attachments[0]; attachment.WasFenced != (pendingCount == endlessCount) {
+					t.Errorf("the holder's WasFenced is %t after %d pending answers", attachment.WasFenced, pendingCount)
+				}
 			})
 		}
 	}
