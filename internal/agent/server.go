@@ -67,11 +67,17 @@ func (s *server) listen(settings config.Agent, node *daemon.Node) (*socketTable,
 	}
 	s.serveSocket(listener, nil)
 	held := s.keeper.Adopt() // Before a new connection is passed to the keeper.
-	err = sockets.restore()
-	if err == nil {
-		s.adoptConnections(held, sockets, settings.NBDSocket)
+	if err = sockets.restore(); err != nil {
+		return sockets, err
 	}
-	return sockets, err
+	s.goroutines.Go(func() {
+		select {
+		case connections := <-held:
+			s.adoptConnections(connections, sockets, settings.NBDSocket)
+		case <-s.ctx.Done():
+		}
+	})
+	return sockets, nil
 }
 
 // startAccepting lets the sockets serve their clients.

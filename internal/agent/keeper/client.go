@@ -19,7 +19,7 @@ const (
 	// CommandName is the subcommand of 'fencefs agent' that calls Run.
 	CommandName = "keep-connections"
 
-	// replyTimeout bounds every wait for the keeper.
+	// replyTimeout bounds every call's wait for the keeper.
 	replyTimeout    = 10 * time.Second
 	restartInterval = 200 * time.Millisecond
 )
@@ -37,34 +37,50 @@ type Client struct {
 	held   heldConnections // What the keeper should have.
 }
 
-// Adopt returns the files of the connections that the previous agent has left. The keeper holds each until Release.
-func (c *Client) Adopt() (connections [][]int) {
+// Adopt returns a channel that yields, once, the files of the connections that the previous agent has left. The keeper holds each until Release.
+// They are there at once, unless the keeper is paused for replyTimeout. It then stays the keeper, and lists them before it reads any later message.
+func (c *Client) Adopt() <-chan [][]int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	connections, _ = c.connectLocked() // Usually there is no keeper.
-	if len(connections) == 0 {
+	list := make(chan [][]int, 1)
+	connections, err := c.connectLocked() // Usually there is no keeper.
+	if keeper := c.keeper; errors.Is(err, os.ErrDeadlineExceeded) {
+		go func() {
+			remaining, _ := readList(keeper, time.Time{}) // watchKeeper handles an error.
+			list <- append(connections, remaining...)
+			c.watchKeeper(keeper)
+		}()
+		return list
+	}
+	if err != nil || len(connections) == 0 {
 		c.disconnectLocked() // The next keeper is then of this release.
 	}
-	return connections
+	list <- connections
+	return list
 }
 
+// connectLocked may leave c.keeper set after an error.
 func (c *Client) connectLocked() (connections [][]int, err error) {
-	c.keeper, err = c.Dial()
-	if err == nil {
-		err = c.keeper.SetReadDeadline(time.Now().Add(replyTimeout))
+	if c.keeper, err = c.Dial(); err != nil {
+		return nil, err
 	}
-	for err == nil {
+	if connections, err = readList(c.keeper, time.Now().Add(replyTimeout)); err == nil {
+		go c.watchKeeper(c.keeper)
+	}
+	return connections, err
+}
+
+func readList(keeper *net.UnixConn, deadline time.Time) (connections [][]int, err error) {
+	for err = keeper.SetReadDeadline(deadline); err == nil; {
 		var message protocol.Message
-		message, err = protocol.ReadMessage(c.keeper)
+		message, err = protocol.ReadMessage(keeper)
 		if err == nil && message.Request != requestHold {
-			go c.watchKeeper(c.keeper)
-			return connections, nil
+			break
 		}
 		if len(message.Files) > 0 {
 			connections = append(connections, message.Files)
 		}
 	}
-	c.disconnectLocked()
 	return connections, err
 }
 
@@ -83,6 +99,7 @@ func (c *Client) startKeeperLocked() error {
 	if err == nil {
 		return nil
 	}
+	c.disconnectLocked()
 	listener, err := c.Listen()
 	if err != nil {
 		return err
@@ -106,6 +123,9 @@ func (c *Client) startKeeperLocked() error {
 	}
 	if err == nil {
 		_, err = c.connectLocked()
+	}
+	if err != nil {
+		c.disconnectLocked()
 	}
 	return err
 }
