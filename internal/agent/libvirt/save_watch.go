@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,8 +57,10 @@ type WatchedDomain struct {
 type saveJob struct {
 	isRunning bool
 	digest    string
-	// otherWriterCount counts the processes other than libvirt that have written the file. Its I/O helper is one.
-	otherWriterCount int
+	// helperPID is the first process other than libvirt that has written the file, which its I/O helper is. A close is no
+	// write: fanotify attributes it to the last process with that descriptor, which may be any child of libvirt.
+	helperPID      int
+	hasOtherWriter bool
 }
 
 // Begin forgets the earlier runs of d.
@@ -69,7 +72,7 @@ func (w *saveWatch) Begin(d WatchedDomain, _ *bool) error {
 	const mask = unix.FAN_MODIFY | unix.FAN_EVENT_ON_CHILD
 	return errors.Join(
 		unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, mask, unix.AT_FDCWD, stateDirectory),
-		unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, mask|unix.FAN_ACCESS|unix.FAN_CLOSE_WRITE, unix.AT_FDCWD, managedSaveDirectory),
+		unix.FanotifyMark(eventsDescriptor, unix.FAN_MARK_ADD, mask|unix.FAN_ACCESS, unix.AT_FDCWD, managedSaveDirectory),
 	)
 }
 
@@ -78,7 +81,7 @@ func (w *saveWatch) GetDigest(d WatchedDomain, digest *string) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.readEventsLocked()
-	if watched := w.byName[d.Name]; watched != nil && watched.PID == d.PID && !watched.isEdited && watched.save.otherWriterCount <= 1 {
+	if watched := w.byName[d.Name]; watched != nil && watched.PID == d.PID && !watched.isEdited && !watched.save.hasOtherWriter {
 		*digest = watched.save.digest
 	}
 	return nil
@@ -97,13 +100,14 @@ func (w *saveWatch) readEventsLocked() {
 			return
 		}
 		_, _ = binary.Decode(buffer, binary.NativeEndian, &event) // The sizes are equal.
-		w.applyEvent(event.Mask, "/proc/self/fd/"+strconv.Itoa(int(event.Fd)), int(event.Pid) == libvirtPID)
+		w.applyEvent(event.Mask, "/proc/self/fd/"+strconv.Itoa(int(event.Fd)), int(event.Pid), libvirtPID)
 		_ = unix.Close(int(event.Fd))
 	}
 }
 
-// applyEvent handles the accesses in mask to the file that link opens, whatever is at its path by now.
-func (w *saveWatch) applyEvent(mask uint64, link string, isByLibvirt bool) {
+// applyEvent handles the accesses in mask, by the process pid, to the file that link opens, whatever is at its path by now.
+func (w *saveWatch) applyEvent(mask uint64, link string, pid, libvirtPID int) {
+	isByLibvirt := pid == libvirtPID
 	path, _ := os.Readlink(link)
 	fileName := filepath.Base(path)
 	// libvirt writes NAME.xml.new, and renames it over the previous version.
@@ -118,8 +122,9 @@ func (w *saveWatch) applyEvent(mask uint64, link string, isByLibvirt bool) {
 	name, isSave := strings.CutSuffix(fileName, saveSuffix)
 	switch d := w.byName[name]; {
 	case d == nil || !isSave:
-	case !isByLibvirt && mask&unix.FAN_CLOSE_WRITE != 0:
-		d.save.otherWriterCount++
+	case !isByLibvirt && mask&unix.FAN_MODIFY != 0:
+		d.save.helperPID = cmp.Or(d.save.helperPID, pid)
+		d.save.hasOtherWriter = d.save.hasOtherWriter || pid != d.save.helperPID || pid == 0 // That is any process of another pid namespace.
 	case !isByLibvirt:
 	case mask&unix.FAN_ACCESS != 0:
 		d.isEdited = true
