@@ -188,11 +188,11 @@ func (c *connection) serveVhostUser(conn *net.UnixConn, sessionOptions vhostuser
 	a, err := s.attachments.addConnection(openRequest{key, c, options})
 	if lost := s.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume a vhost-user disk; its requests fail", err)
-		return serveFailedDisk(s.ctx, conn, sessionOptions)
+		return serveFailedDisk(s.ctx, conn, sessionOptions, failedDisk{lost})
 	}
 	if err != nil && c.peer.isSystemQEMU && s.attachments.records.checkFormerAttachment(key) != nil {
 		s.reportRefusal(fmt.Errorf("vhost-user socket %s: %w", socket.Path, err))
-		return serveFailedDisk(s.ctx, conn, sessionOptions)
+		return serveFailedDisk(s.ctx, conn, sessionOptions, failedDisk{})
 	}
 	if err != nil {
 		return explainMissingImage(key.Image, err)

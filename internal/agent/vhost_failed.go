@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/fencefs/fencefs/client"
+	"github.com/fencefs/fencefs/internal/agent/guest"
 	"github.com/fencefs/fencefs/internal/block"
 	"github.com/fencefs/fencefs/internal/vhostuser"
 )
@@ -23,11 +24,26 @@ func (a *attachment) isLostBy(err error) bool {
 }
 
 // failedDisk is a vhostuser.Backend that fails every request.
-type failedDisk struct{}
+type failedDisk struct {
+	lost *attachment // It may be nil.
+}
+
+// PrepareStart keeps libvirt from ending the source of a destination that has lost an image before it has run.
+func (d failedDisk) PrepareStart() error {
+	if d.lost == nil {
+		return nil
+	}
+	d.lost.mutex.Lock()
+	record := d.lost.record
+	d.lost.mutex.Unlock()
+	if g := d.lost.table.guests.findGuest(record.Peer); g.Start != guest.StartMigration || g.Phase == guest.Running || record.IsReadOnly || record.HasResendTable {
+		return nil
+	}
+	return d.lost.killDestination()
+}
 
 func (failedDisk) GetProperties() block.Properties                    { return block.Properties{} }
 func (failedDisk) Submit(requests []*block.Request)                   { failRequests(requests, syscall.EIO) }
-func (failedDisk) PrepareStart() error                                { return nil }
 func (failedDisk) HandleStart(vhostuser.Fingerprint) error            { return nil }
 func (failedDisk) HandleStop(vhostuser.StopKind, vhostuser.RingState) {}
 func (failedDisk) HandleIdle()                                        {}
@@ -35,9 +51,9 @@ func (failedDisk) MustCompleteInOrder() bool                          { return t
 func (failedDisk) ReportFault(error)                                  {}
 
 // serveFailedDisk replaces the refusal of a reconnection, after which the guest would wait forever and QEMU 7.2 would crash at its next resume.
-func serveFailedDisk(ctx context.Context, conn *net.UnixConn, options vhostuser.Options) error {
+func serveFailedDisk(ctx context.Context, conn *net.UnixConn, options vhostuser.Options, disk failedDisk) error {
 	options.IsSizeUnknown = true
-	err := vhostuser.NewSession(conn, failedDisk{}, options).Serve(ctx)
+	err := vhostuser.NewSession(conn, disk, options).Serve(ctx)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}

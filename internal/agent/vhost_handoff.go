@@ -67,9 +67,13 @@ func (b *vhostBackend) PrepareStart() error {
 	if b.guests.getGuest(b.peer).Start != guest.StartMigration {
 		return b.disk.stop.removeRecord()
 	}
-	// No reply makes QEMU's 'cont' fail. libvirt resumes the source only if the destination exits instead of answering.
-	b.attachment.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", b.peer.kill())
-	return b.peer.waitForExit(b.ctx)
+	return b.attachment.killDestination()
+}
+
+// killDestination replaces a reply, none of which makes QEMU's 'cont' fail. libvirt resumes the source only if the destination exits instead of answering.
+func (a *attachment) killDestination() error {
+	a.logFailure("cannot kill a refused destination; run 'virsh destroy' on this host, and libvirt resumes the source", a.key.Peer.kill())
+	return a.key.Peer.waitForExit(a.table.ctx)
 }
 
 // checkRings reports whether rings that start with fingerprint may be served.
