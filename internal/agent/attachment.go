@@ -58,6 +58,7 @@ type attachment struct {
 	throttle      throttle.Throttle
 	limitRequests chan struct{}
 	sizeRequests  chan struct{} // For followSize.
+	nodeRequests  chan struct{} // For watchNodes.
 	faultLog      rate.Sometimes
 	fetchedSize   atomic.Pointer[int64]
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
@@ -87,7 +88,7 @@ type attachment struct {
 
 func newAttachment(table *attachmentTable, record attachmentRecord, imageID uint64) *attachment {
 	a := &attachment{table: table, key: record.attachmentKey, imageID: imageID, record: record, incarnation: rand.Uint64() | 1, faultLog: rate.Sometimes{Interval: errorLogInterval}}
-	a.limitRequests, a.sizeRequests = make(chan struct{}, 1), make(chan struct{}, 1)
+	a.limitRequests, a.sizeRequests, a.nodeRequests = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	a.fileClosed = make(chan struct{})
 	a.access.Store(uint32(record.Access))
 	a.connections.Store(new([]*connection))
@@ -185,7 +186,9 @@ func (a *attachment) addConnectionLocked(request openRequest) (err error) {
 		a.removeConnectionLocked(request.connection, a.record.ImageID == 0)
 		return err
 	}
+	a.isClosed.Store(false)
 	a.addNodeLocked(request.connection)
+	sendSignal(a.nodeRequests)
 	return nil
 }
 
@@ -293,6 +296,7 @@ func (a *attachment) startWatchingLocked() {
 	go a.followLimits(ctx)
 	if a.disk == nil {
 		go a.followSize(ctx)
+		go a.watchNodes(ctx)
 	}
 }
 
@@ -321,14 +325,14 @@ func (a *attachment) watchPeer(ctx context.Context) {
 func (a *attachment) removeConnection(removed *connection, isOrderly bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	remaining := nodePresent
+	remaining := nodeSummary{state: nodePresent}
 	if isOrderly {
 		remaining = a.removeNodeLocked(removed)
 	}
-	isClosed := remaining != nodePresent
+	isClosed := remaining.state != nodePresent
 	a.isClosed.Store(isClosed && len(a.listConnections()) == 1)
-	mayWriteLater := remaining == nodeUnidentified && !a.record.IsReadOnly
-	a.removeConnectionLocked(removed, isClosed && !mayWriteLater && !a.isBarred.Load())
+	mayConnectLater := remaining.mayAwaitRetry || remaining.state == nodeUnidentified && !a.record.IsReadOnly
+	a.removeConnectionLocked(removed, isClosed && !mayConnectLater && !a.isBarred.Load())
 	if removed.socket != nil {
 		a.logFailure("cannot finish a detach", a.endIfDetachedLocked(removed.socket.table))
 	}
@@ -342,6 +346,7 @@ func (a *attachment) removeConnectionLocked(removed *connection, isClosed bool) 
 		}
 	})
 	if a.phase != phaseEnding {
+		sendSignal(a.nodeRequests)
 		return
 	}
 	if a.record.ImageID != 0 {

@@ -74,6 +74,7 @@ func (t *attachmentTable) resume(cluster *client.Client) {
 		}
 	}
 	for _, a := range t.listAttachments() {
+		a.nodes.restartRetryTimeouts() // The listeners exist by now.
 		a.mutex.Lock()
 		go a.resumeAndUnlock()
 	}

@@ -2,12 +2,15 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const nodeRecordFailure = "cannot record the NBD nodes of a QEMU"
@@ -30,7 +33,13 @@ func (c *connection) identifyNode() (err error) {
 func (a *attachment) summarizeOtherNodes(c *connection) (summary nodeSummary, isConnected bool) {
 	for _, other := range a.listPeerAttachments() {
 		if other.imageID == a.imageID {
-			summary, isConnected = summary.merge(other.nodes.summarizeOthers(&c.nodeSocket)), isConnected || other.hasOtherOpenConnection(c)
+			var connected []unixSocketID
+			for _, sibling := range other.listConnections() {
+				if sibling != c && sibling.isOpen() {
+					connected, isConnected = append(connected, sibling.nodeSocket), true
+				}
+			}
+			summary = summary.merge(other.nodes.summarizeOthers(&c.nodeSocket, connected...))
 		}
 	}
 	if isConnected {
@@ -52,13 +61,47 @@ func (a *attachment) addNodeLocked(c *connection) {
 }
 
 // removeNodeLocked follows NBD_CMD_DISC, and returns what remains.
-func (a *attachment) removeNodeLocked(c *connection) nodeState {
+func (a *attachment) removeNodeLocked(c *connection) nodeSummary {
 	if !c.peer.isSystemQEMU {
-		return nodeAbsent
+		return nodeSummary{}
 	}
 	a.recordHotPlug()
 	a.logFailure(nodeRecordFailure, a.nodes.remove(c.nodeSocket))
-	return a.nodes.summarizeOthers(nil).state
+	return a.nodes.summarizeOthers(nil)
+}
+
+// watchNodes polls the nodes of a while one of them is disconnected, until ctx ends.
+func (a *attachment) watchNodes(ctx context.Context) {
+	for {
+		if a.nodes.summarizeOthers(nil).nodeCount <= len(a.listConnections()) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-a.nodeRequests:
+			}
+		} else if !wait.Sleep(ctx, nodePollInterval) {
+			return
+		} else {
+			a.pollNodes()
+		}
+	}
+}
+
+// pollNodes ends a once QEMU has deleted its last nodes while they were disconnected, which it does without NBD_CMD_DISC.
+// A writable attachment also needs that of another node, because its end would forget a revocation.
+func (a *attachment) pollNodes() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.phase != phaseActive {
+		return
+	}
+	a.logFailure(nodeRecordFailure, a.nodes.poll())
+	nodes := a.nodes.summarizeOthers(nil)
+	areDeleted := nodes.state <= nodeRetrying && !nodes.mayAwaitRetry && !nodes.mayBeConnecting
+	wasRefused := a.isBarred.Load() || a.file.Load() == nil // The connection of a revokedDevice is no node.
+	if areDeleted && len(a.listConnections()) == 0 && (a.record.IsReadOnly || a.isClosed.Load()) && !wasRefused {
+		a.removeConnectionLocked(nil, true)
+	}
 }
 
 // checkReconnectionLocked fails if c, whose socket has another image than a, is a new disk.

@@ -13,6 +13,11 @@ import (
 const (
 	// nodeRetryTimeout exceeds the 16 s between QEMU's attempts to reconnect.
 	nodeRetryTimeout = 20 * time.Second
+	// The timeouts of a node are counted in polls, so that they exclude a pause of the agent or of QEMU.
+	nodePollInterval = time.Second
+	retryPollCount   = int(nodeRetryTimeout / nodePollInterval)
+	// connectPollCount exceeds the time from the close of a socket to QEMU's first attempt, which follows at once.
+	connectPollCount = 5
 	// maxNodeCount bounds the unidentified nodes of a client that keeps reconnecting.
 	maxNodeCount = 64
 )
@@ -33,8 +38,11 @@ type qemuNode struct {
 	Socket unixSocketID `json:"socket"`
 	// IsSuspect means that it opened a writable export beside another node, and has not passed its mirrorGuard.
 	IsSuspect bool `json:"is_suspect,omitempty"`
-	// retryDeadline is zero until this agent has found the socket closed.
-	retryDeadline time.Time
+	// isClosed means that this agent has found the socket closed, pollCount polls ago.
+	isClosed  bool
+	pollCount int
+	// mayHaveFailed means that it was closed when this agent began to accept connections, or refused one.
+	mayHaveFailed bool
 }
 
 func (n qemuNode) isUnidentified() bool { return n.Socket.Inode == 0 }
@@ -61,14 +69,23 @@ func (s *nodeSet) load() {
 	}
 }
 
-// updateStatesLocked forgets the nodes that would have connected by now.
 func (s *nodeSet) updateStatesLocked() {
 	for index, node := range s.nodes {
-		if !node.isUnidentified() && node.retryDeadline.IsZero() && !node.Socket.exists() {
-			s.nodes[index].retryDeadline = time.Now().Add(nodeRetryTimeout)
-		}
+		s.nodes[index].isClosed = node.isClosed || !node.isUnidentified() && !node.Socket.exists()
 	}
-	s.nodes = slices.DeleteFunc(s.nodes, func(node qemuNode) bool { return !node.retryDeadline.IsZero() && time.Now().After(node.retryDeadline) })
+}
+
+// poll forgets the nodes that would have connected by now. It is called once in each nodePollInterval.
+func (s *nodeSet) poll() error {
+	return s.update(func(nodes []qemuNode) []qemuNode {
+		mayConnectLate := sync.OnceValue(s.key.Peer.mayConnectLate)
+		for index, node := range nodes {
+			if nodes[index].pollCount = 0; node.isClosed && !mayConnectLate() {
+				nodes[index].pollCount = node.pollCount + 1
+			}
+		}
+		return slices.DeleteFunc(nodes, func(node qemuNode) bool { return node.pollCount > retryPollCount })
+	})
 }
 
 // nodeSummary describes some nodes of a set.
@@ -76,14 +93,20 @@ type nodeSummary struct {
 	state nodeState // The highest.
 	// mayReconnect means that a node is retrying or unidentified.
 	mayReconnect, hasSuspect bool
+	// mayAwaitRetry means that an attempt of a retrying node may have failed, and mayBeConnecting that its first one may still come.
+	mayAwaitRetry, mayBeConnecting bool
+	nodeCount                      int
 }
 
 func (s nodeSummary) merge(other nodeSummary) nodeSummary {
-	return nodeSummary{max(s.state, other.state), s.mayReconnect || other.mayReconnect, s.hasSuspect || other.hasSuspect}
+	return nodeSummary{
+		max(s.state, other.state), s.mayReconnect || other.mayReconnect, s.hasSuspect || other.hasSuspect,
+		s.mayAwaitRetry || other.mayAwaitRetry, s.mayBeConnecting || other.mayBeConnecting, s.nodeCount + other.nodeCount,
+	}
 }
 
-// summarizeOthers describes the nodes other than that of socket, which may be nil.
-func (s *nodeSet) summarizeOthers(socket *unixSocketID) (summary nodeSummary) {
+// summarizeOthers describes the nodes other than that of socket, which may be nil. Those of connected are present, even if unidentified.
+func (s *nodeSet) summarizeOthers(socket *unixSocketID, connected ...unixSocketID) (summary nodeSummary) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateStatesLocked()
@@ -92,24 +115,25 @@ func (s *nodeSet) summarizeOthers(socket *unixSocketID) (summary nodeSummary) {
 		switch {
 		case socket != nil && node.Socket == *socket:
 			continue
+		case slices.Contains(connected, node.Socket):
 		case node.isUnidentified():
 			state = nodeUnidentified
-		case !node.retryDeadline.IsZero():
+		case node.isClosed:
 			state = nodeRetrying
 		}
-		summary = summary.merge(nodeSummary{state, state != nodePresent, node.IsSuspect})
+		summary = summary.merge(nodeSummary{state, state != nodePresent, node.IsSuspect, node.mayHaveFailed, node.isClosed && node.pollCount < connectPollCount, 1})
 	}
 	return summary
 }
 
-// restartRetryTimeouts follows a refused handshake, which a retrying node repeats.
+// restartRetryTimeouts follows a refused handshake, or a time without a listener. A retrying node then sleeps before its next attempt.
 func (s *nodeSet) restartRetryTimeouts() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range s.nodes {
-		s.nodes[index].retryDeadline = time.Time{}
-	}
 	s.updateStatesLocked()
+	for index, node := range s.nodes {
+		s.nodes[index].pollCount, s.nodes[index].mayHaveFailed = 0, node.isClosed
+	}
 }
 
 // add keeps a node that the previous agent has recorded.
@@ -150,10 +174,10 @@ func (s *nodeSet) update(change func([]qemuNode) []qemuNode) error {
 	defer s.mutex.Unlock()
 	s.updateStatesLocked()
 	nodes := change(slices.Clone(s.nodes))
-	if slices.Equal(nodes, s.nodes) {
+	isRecorded := slices.EqualFunc(nodes, s.nodes, func(a, b qemuNode) bool { return a.Socket == b.Socket && a.IsSuspect == b.IsSuspect })
+	if s.nodes = nodes; isRecorded {
 		return nil
 	}
-	s.nodes = nodes
 	if err := s.records.save(nodeRecord{s.key, nodes}); err != nil {
 		return errors.Join(err, s.records.remove(s.key.getStoreKey()))
 	}

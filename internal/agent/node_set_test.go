@@ -1,9 +1,8 @@
 package agent
 
 import (
+	"os/exec"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,26 +33,50 @@ func restartNodeSet(previous *nodeSet) *nodeSet {
 	return nodes
 }
 
-func TestClosedNodeCountsUntilItsRetriesHaveEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		nodes := &nodeSet{records: store[nodeRecord]{t.TempDir()}}
-		_, closeDisk := addTestNode(t, nodes)
-		nodes = restartNodeSet(nodes)
-		second, closeSecond := addTestNode(t, nodes)
-		defer closeSecond()
-		time.Sleep(time.Hour)
-		requireOtherNodes(t, nodes, second, nodePresent)
+func pollNodes(t *testing.T, nodes *nodeSet, count int) {
+	for range count {
+		require.NoError(t, nodes.poll())
+	}
+}
 
-		closeDisk()
-		for _, interrupt := range []func(){func() { nodes.restartRetryTimeouts() }, func() { nodes = restartNodeSet(nodes) }, func() {}} {
-			requireOtherNodes(t, nodes, second, nodeRetrying)
-			time.Sleep(nodeRetryTimeout)
-			requireOtherNodes(t, nodes, second, nodeRetrying)
-			interrupt()
-		}
-		time.Sleep(time.Second)
-		requireOtherNodes(t, nodes, second, nodeAbsent)
-	})
+func TestClosedNodeCountsUntilItsRetriesHaveEnded(t *testing.T) {
+	nodes := &nodeSet{records: store[nodeRecord]{t.TempDir()}}
+	_, closeDisk := addTestNode(t, nodes)
+	nodes = restartNodeSet(nodes)
+	second, closeSecond := addTestNode(t, nodes)
+	defer closeSecond()
+	pollNodes(t, nodes, 2*retryPollCount)
+	requireOtherNodes(t, nodes, second, nodePresent)
+
+	closeDisk()
+	for _, interrupt := range []func(){func() { nodes.restartRetryTimeouts() }, func() { nodes = restartNodeSet(nodes) }, func() {}} {
+		requireOtherNodes(t, nodes, second, nodeRetrying)
+		pollNodes(t, nodes, retryPollCount)
+		requireOtherNodes(t, nodes, second, nodeRetrying)
+		interrupt()
+	}
+	pollNodes(t, nodes, 1)
+	requireOtherNodes(t, nodes, second, nodeAbsent)
+}
+
+func TestClosedNodeOfAStoppedProcessIsNotForgotten(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "sleep", "infinity")
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	signal := func(signal unix.Signal, event int) {
+		require.NoError(t, command.Process.Signal(signal))
+		require.NoError(t, unix.Waitid(unix.P_PID, command.Process.Pid, new(unix.Siginfo), event, nil))
+	}
+	nodes := &nodeSet{records: store[nodeRecord]{t.TempDir()}, key: attachmentKey{Peer: process{PID: command.Process.Pid}}}
+	_, closeDisk := addTestNode(t, nodes)
+	closeDisk()
+	signal(unix.SIGSTOP, unix.WSTOPPED)
+	pollNodes(t, nodes, 2*retryPollCount)
+	signal(unix.SIGCONT, unix.WCONTINUED)
+	pollNodes(t, nodes, retryPollCount)
+	requireOtherNodes(t, nodes, unixSocketID{}, nodeRetrying)
+	pollNodes(t, nodes, 1)
+	requireOtherNodes(t, nodes, unixSocketID{}, nodeAbsent)
 }
 
 func TestMissingNodeRecordCountsAsANodeUntilOneWrites(t *testing.T) {

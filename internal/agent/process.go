@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -42,9 +44,22 @@ func identifyProcess(pid int) (process, error) {
 	if err != nil {
 		return process{}, err
 	}
-	// starttime is field 22 of proc_pid_stat(5). Field 2 may contain any byte, and ends at the last ')'.
-	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	return process{BootID: bootID, PID: pid, StartTime: fields[22-3]}, nil
+	return process{BootID: bootID, PID: pid, StartTime: getStatField(stat, 22)}, nil
+}
+
+// getStatField returns a field of proc_pid_stat(5), from number 3 on. Field 2 may contain any byte, and ends at the last ')'.
+func getStatField(stat []byte, number int) string {
+	return strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))[number-3]
+}
+
+// mayConnectLate reports whether p is stopped, or has the thread with which QEMU connects an NBD node.
+// That has its name only with '-name debug-threads=on', which libvirt always passes.
+func (p process) mayConnectLate() bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.PID)) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && (strings.EqualFold(getStatField(stat, 3), "T") || bytes.Contains(stat, []byte(" (nbd-connect) ")))
+	})
 }
 
 // openPIDFD returns a descriptor that is readable once p has exited, or nil if p no longer exists.

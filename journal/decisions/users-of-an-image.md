@@ -48,13 +48,29 @@ Model testers broke that in five ways, each of which erased an image. Nothing in
 - A job *copies* only what it has read, so a write of data is refused only beside a connected node, or if an unproven second node was recorded before the restart. A guest's write never waits.
 - A job *erases* before it uses its source. So an erasure of the first data is refused beside a present or unidentified node, and waits for a retrying one.
 
-**What remains.** The 20 s are a bound on QEMU's retries, so a QEMU that is stopped for that long between two attempts, and then starts a job before its next one, passes.
-An unidentified node is forgotten once a connection has written as no job does, which bounds the refusals after an upgrade.
+**What remains.** An unidentified node is forgotten once a connection has written as no job does, which bounds the refusals after an upgrade.
 It is usually the connection's own, so only a provable erasure fails beside it: refusing every possible one [failed ordinary qcow2 guests](../bugs/agent/upgrade-fails-ordinary-qcow2-modifications.md).
-Closing a second node while the disk is retrying still ends the attachment, for the 16 s until that disk opens the image again.
+A LUKS disk needs no such rule: QEMU cannot zero it, so the job reads first, and its source reconnects. `unknown_node_lets_block_copy_erase_luks_disk` passes without a change.
+
+## Polling the nodes
+
+A closed socket means that its node has reconnected, was deleted, or sleeps before another attempt. Three facts narrow that:
+
+| Fact | Use |
+|---|---|
+| An attempt fails only without a listener, or by a refusal. So a node can sleep only if its socket was closed when the agent began to listen, or refused a handshake | Only such a node keeps the attachment at another's `NBD_CMD_DISC`. Keeping it for every closed socket would delay each unplug after a crash by 20 s |
+| `/proc` shows a stopped QEMU, and under libvirt the name of the thread that connects | A closed node does not age meanwhile |
+| The agent has run | The timeouts count its polls, so its own pause, with a connection in the backlog, does not count |
+
+A keeper that holds the listeners would prevent failed attempts, but can itself be dead. Not built.
 
 ## A socket that has another image
 
 After a rename and an `agent attach` of the successor, a reader's reconnection must get the former image, and a new disk must not. Both close a socket and then connect.
 They differ only in QEMU's answer to a refusal, so the first handshake is refused. Refusing every one would fail all readers of a renamed base image at a crash of the agent.
 A repeated `blockdev-add` sends the same bytes as a retry, so no rule can serve one and refuse the other.
+
+That claim, for a second reader: take a disconnected reader, and two runs. In one, its guest reads. In the other, management deletes the node, adds one with the same options, and repeats that after a second.
+In both, the agent sees the old socket close, a connection from the same process with the same handshake, its close after the refusal, another after a second, and then reads. The same function makes both connections, in a thread of the same name.
+A new disk's first reads can be a running guest's too. So the agent gives both one answer, and refusing both fails every reader of a renamed image at each crash.
+Polling has narrowed the case: 5 s after the unplug the attachment has ended, and a new disk gets the new image.

@@ -1,4 +1,4 @@
-# A QEMU in another network namespace formats its own raw disk (open)
+# A QEMU in another network namespace formats its own raw disk
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The guard treats a connected node with an unidentified socket as one that may reconnect, so the new node does not count as provably a second one.
 
-**Script.** `formatting_from_other_namespace_overwrites_raw_disk`.
+**Fix.** An unidentified node whose connection is open counts as present.
+
+**What remains.** Within 20 s of a reconnection, or beside a lost connection that is unidentified, the new node may be a disk that reconnects, and a write of LUKS key material is a guest's.
+
+**Test.** The script `formatting_from_other_namespace_overwrites_raw_disk`.

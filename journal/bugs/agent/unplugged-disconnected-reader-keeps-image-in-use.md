@@ -1,4 +1,4 @@
-# A reader that is unplugged while disconnected keeps its image in use (open)
+# A reader that is unplugged while disconnected keeps its image in use
 
 A model tester reproduced it.
 
@@ -6,4 +6,9 @@ A model tester reproduced it.
 
 **Cause.** QEMU sends no NBD_CMD_DISC for a disconnected read-only node, and a closed socket can also mean that it is retrying.
 
-**Test.** `test/reproductions/testdata/unplugged_disconnected_reader_keeps_image_in_use.py`
+**Fix.** While a node is disconnected, the agent polls its socket once a second. A read-only attachment ends once every socket has been closed for 5 polls without a connection,
+or for 20 if [an attempt may have failed](../../decisions/users-of-an-image.md#polling-the-nodes).
+
+**Cost.** Four system calls a second for each idle disk that has yet to reconnect.
+
+**Test.** The script `unplugged_disconnected_reader_keeps_image_in_use`.

@@ -10,6 +10,6 @@ and to the clearing of the entry after the first. It also takes a changed subclu
 
 **Fix.** A bitmap counts as cleared only if all its subclusters become zero. Beside an unidentified node and no suspect one, only a request that provably erases the first data fails (`Inspector.ErasesFirstData`).
 
-**Cost.** Beside such a node, a job passes if its disk is LUKS, or if it is [qcow2 with no data in its first 32 MiB](upgrade-lets-block-copy-erase-sparse-qcow2.md) and the target has reconnected too: its requests equal a guest's.
+**Cost.** Beside such a node, a job passes if its disk is [qcow2 with no data in its first 32 MiB](upgrade-lets-block-copy-erase-sparse-qcow2.md) and the target has reconnected too: its requests equal a guest's.
 
 **Test.** `TestOnlyAnErasureOfTheFirstDataIsCertain`, and `test/reproductions/testdata/upgrade_fails_ordinary_qcow2_modifications.py`, also with `--discard`.
