@@ -680,6 +680,9 @@ type RemoveReplicaRequest struct {
 
 // RenameImageRequest renames an image.
 type RenameImageRequest struct {
+	// CompletesImport is set by 'image import-diff' once it has saved its whole stream.
+	CompletesImport bool `json:"completes_import,omitempty,omitzero"`
+
 	// Force revokes the attachments of both images instead of being refused.
 	Force   bool   `json:"force,omitempty,omitzero"`
 	Name    string `json:"name"`

@@ -2803,6 +2803,10 @@ components:
     RenameImageRequest:
       description: renames an image.
       properties:
+        completes_import:
+          description: is set by 'image import-diff' once it has saved its whole stream.
+          type: boolean
+          x-go-name: CompletesImport
         force:
           description: revokes the attachments of both images instead of being refused.
           type: boolean

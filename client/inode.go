@@ -227,7 +227,7 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 	case n.mustSaveRetainedPart(request):
 		return (*inode).saveMediatedLog, false
 	case request.Operation == operationTruncate && file.isImage() && n.holder != file:
-		return n.afterDrain((*inode).addWriter), false
+		return n.afterDrain((*inode).takeImageForTruncation), false
 	case request.Operation == operationTruncate:
 		return n.afterDrain((*inode).truncate), false
 	case request.Operation == operationReturnLayouts:

@@ -1,10 +1,13 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
+	"github.com/fencefs/fencefs/internal/oncrpc"
 )
 
 // startRequestPastEnd refuses or shortens a request that cannot extend the
@@ -67,6 +70,23 @@ func (n *inode) getUncommittedSize() base.FileOffset {
 
 func (n *inode) updateSize(committedSize, uncommittedSize base.FileOffset) {
 	n.committedSize, n.size = committedSize, max(committedSize, uncommittedSize)
+}
+
+// takeImageForTruncation refuses to shrink the image of another member, even a silent one. The take would revoke it before the server could refuse.
+func (n *inode) takeImageForTruncation(request *Request) error {
+	file, session := request.file, n.epoch.Server
+	n.mutex.Lock()
+	isShrunkByCandidate := request.remaining.Start < n.size && file.hasRole(companion.ROLE_CANDIDATE)
+	n.mutex.Unlock()
+	if isShrunkByCandidate {
+		query := companion.EvidenceArguments{Client: uint64(session.ClientID), File: uint64(n.id), Owner: []byte(file.owner), AsksMembers: true}
+		if evidence, err := session.Companion.GetEvidence(n.client.lifetime, query); err != nil && !errors.Is(err, oncrpc.ErrProcedureUnavailable) {
+			return err
+		} else if evidence.Source != 0 {
+			return fmt.Errorf("%w: attachment %d is a member", ErrInUse, evidence.Source)
+		}
+	}
+	return n.addWriter(request)
 }
 
 // truncate is the step of Truncate, whose size is the request's offset.

@@ -76,6 +76,8 @@ type RenameImageRequest struct {
 	Overwrite bool `json:"overwrite"`
 	// Force revokes the attachments of both images instead of being refused.
 	Force bool `json:"force,omitempty"`
+	// CompletesImport is set by 'image import-diff' once it has saved its whole stream.
+	CompletesImport bool `json:"completes_import,omitempty"`
 }
 
 // Validate implements config.File.

@@ -201,7 +201,7 @@ func (d diffImport) run(ctx context.Context) error {
 		return fmt.Errorf("snapshot %q already exists, and the stream ends with it", admin.JoinSnapshotName(d.name, toSnapshot))
 	}
 	err = d.runWithClient(ctx, getImportInstance(d.name), func(connection *client.Client) error { return d.updateImage(ctx, connection, snapshots) })
-	d.releaseImage(ctx)
+	d.releaseImage(ctx, err == nil)
 	return err
 }
 
@@ -237,7 +237,7 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 		return fmt.Errorf("the stream starts from another snapshot named %q: its content id is %s, and that of image %q is %s; export from a snapshot that both have, or pass --trust-base if the two are equal",
 			d.stream.FromSnapshot, d.stream.FromID, d.name, olderID)
 	}
-	if err := d.renameToOwnName(ctx); err != nil {
+	if err := d.renameToOwnName(ctx, false); err != nil {
 		return err
 	}
 	image, err := connection.Open(ctx, d.name, client.OpenOptions{Exclusive: true, RequireWritable: true})
@@ -313,14 +313,15 @@ func (d diffImport) createSnapshot(ctx context.Context, writer base.AttachmentID
 }
 
 // renameToOwnName fails if the image is in use, and otherwise ends its assignment to the administrator.
-func (d diffImport) renameToOwnName(ctx context.Context) error {
-	_, err := admin.RenameImage.Call(ctx, d.client, admin.RenameImageRequest{Name: d.name, NewName: d.name})
+func (d diffImport) renameToOwnName(ctx context.Context, completesImport bool) error {
+	_, err := admin.RenameImage.Call(ctx, d.client, admin.RenameImageRequest{Name: d.name, NewName: d.name, CompletesImport: completesImport})
 	return err
 }
 
 // releaseImage has no effect if a guest has opened the image since, and then the guest's host has it.
-func (d diffImport) releaseImage(ctx context.Context) {
+func (d diffImport) releaseImage(ctx context.Context, isComplete bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_ = d.renameToOwnName(ctx)
+	status, _ := admin.GetStatus.Call(ctx, d.client, admin.Empty{})
+	_ = d.renameToOwnName(ctx, isComplete && status.ClusterVersion >= base.ClusterVersion8)
 }

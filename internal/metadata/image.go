@@ -49,6 +49,8 @@ type Image struct {
 	PreviousGuestSize uint64 `since:"6"`
 	// IsSourceCurrent means that nobody has written since Source yielded.
 	IsSourceCurrent bool `since:"7"`
+	// HasPartialImport means that an import has taken the image, which has a snapshot, and has not completed.
+	HasPartialImport bool `since:"8"`
 }
 
 // inheritSettings gives f what the operator has chosen for replaced.
@@ -235,6 +237,8 @@ type MoveImage struct {
 	Host string
 	// Force gives the image back to a source although its destination has written, or has not ended.
 	Force bool `since:"2"`
+	// CompletesImport admits the readers again.
+	CompletesImport bool `since:"8"`
 }
 
 func (c MoveImage) apply(s *State) (File, error) {
@@ -250,6 +254,7 @@ func (c MoveImage) apply(s *State) (File, error) {
 	if err != nil {
 		return file, err
 	}
+	ownership.HasPartialImport = ownership.HasPartialImport && !c.CompletesImport
 	s.storeOwnership(c.File, ownership)
 	file, _ = s.files.Get(c.File)
 	return file, s.checkConflicts(c.File, func(layout Layout) (base.FileRange, base.IOMode) {

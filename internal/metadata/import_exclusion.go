@@ -8,6 +8,7 @@ import (
 
 // An import changes its image in place, through states that no snapshot has. From cluster version 8 it therefore
 // excludes readers for as long as it holds the image: its take fails beside one, and so does a reader's open beside it.
+// One that does not complete excludes them until a rollback, or until another user takes the image.
 
 // IsImport reports whether a belongs to 'image import' or 'image import-diff'.
 func (a Attachment) IsImport() bool { return a.HasInstancePrefix(base.AdminHost, base.ImportPrefix) }
@@ -15,8 +16,8 @@ func (a Attachment) IsImport() bool { return a.HasInstancePrefix(base.AdminHost,
 // checkNotImported precedes the admission of a reader. It wraps refusal.
 func (s *State) checkNotImported(id base.FileID, refusal error) error {
 	file, _ := s.files.Get(id)
-	if holder, _ := s.FindAttachment(id, file.Image.Writer); s.recordsLostOpens() && holder.Role == RoleHolder && holder.IsImport() {
-		return fmt.Errorf("%w: an import is writing image %q, or was killed and needs a rollback", refusal, file.Image.Name)
+	if holder, _ := s.FindAttachment(id, file.Image.Writer); file.Image.HasPartialImport || s.recordsLostOpens() && holder.Role == RoleHolder && holder.IsImport() {
+		return fmt.Errorf("%w: an import is writing image %q, or has failed and needs a rollback", refusal, file.Image.Name)
 	}
 	return nil
 }

@@ -58,6 +58,7 @@ func (c BeginRollback) apply(s *State) (None, error) {
 	s.setLayerStatus(head.ID, LayerLive, 0)
 	image, _ = s.files.Get(image.ID)
 	image.Layering.Layer, image.Layering.RollbackTarget = head.ID, snapshot.Layering.Layer
+	image.Image.HasPartialImport = false
 	s.storeModified(&image)
 	return None{}, nil
 }

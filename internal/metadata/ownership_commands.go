@@ -306,6 +306,9 @@ func (s *State) storeOwnership(id base.FileID, ownership Ownership) {
 	} else if ownership.GetRole(ownership.Writer) != RoleHolder {
 		ownership.Writer = 0
 	}
+	if writer, _ := s.attachments.Get(id, ownership.Writer); ownership.Writer != 0 && ownership.Writer != file.Image.Writer {
+		ownership.HasPartialImport = s.recordsLostOpens() && writer.IsImport() && file.IsLayered()
+	}
 	s.breakDisplacedClaims(id, ownership)
 	if ownership.Writer != file.Image.Writer || ownership.Host != file.Image.Host {
 		s.transferImage(&file, ownership.Writer, ownership.Host, string(ownership.cause))

@@ -246,11 +246,11 @@ func TestImageIsGivenBackOnlyToASourceThatYielded(t *testing.T) {
 				test.afterTake(f)
 			}
 			if test.expectedError != nil {
-				requireError(f.fixture, MoveImage{f.image, "host0", test.force}, test.expectedError)
+				requireError(f.fixture, MoveImage{File: f.image, Host: "host0", Force: test.force}, test.expectedError)
 				f.requireRole(f.holder, test.expected)
 				return
 			}
-			mustApply(f.fixture, MoveImage{f.image, "host0", test.force})
+			mustApply(f.fixture, MoveImage{File: f.image, Host: "host0", Force: test.force})
 			f.requireRole(f.holder, test.expected)
 			requireError(f.fixture, f.newWrite(Requester{Client: f.hosts[1].ID, Attachment: destination.Attachment}), getWriteError(f, destination))
 		})

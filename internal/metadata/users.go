@@ -142,6 +142,16 @@ func (s *State) checkNameUnused(directory base.FileID, file File) error {
 	}
 }
 
+// checkNoOtherGuest precedes the truncation of an image by the attachment writer. A write may take the image from a silent guest, but keeps its other data.
+func (s *State) checkNoOtherGuest(file File, writer base.AttachmentID) error {
+	if !s.recordsLostOpens() {
+		return nil
+	}
+	return s.checkNoUser(file, func(user User) bool {
+		return user.Attachment.Kind == UserGuest && user.Attachment.Role.MayRunGuest() && user.Attachment.ID != writer
+	})
+}
+
 // checkNoOtherReader precedes the truncation of an image by client, whose write revokes every other user.
 func (s *State) checkNoOtherReader(file File, client base.ClientID) error {
 	if !s.recordsLostOpens() || !file.IsImage {

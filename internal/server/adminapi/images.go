@@ -212,11 +212,11 @@ func (l leader) renameImage(ctx context.Context, request admin.RenameImageReques
 		TargetDirectory: metadata.RootID, TargetName: request.NewName,
 		NoReplace: !request.Overwrite, Force: force, InheritsSettings: strings.HasPrefix(request.Name, admin.ImportPrefix),
 	}
-	err = runIfAccepted(ctx, l, force, command, func() error { return l.renameUnusedImage(ctx, source, command) }, source.ID, cmp.Or(target.ID, source.ID))
+	err = runIfAccepted(ctx, l, force, command, func() error { return l.renameUnusedImage(ctx, source, command, request.CompletesImport) }, source.ID, cmp.Or(target.ID, source.ID))
 	return explainExistingImage(err, request.NewName)
 }
 
-func (l leader) renameUnusedImage(ctx context.Context, source metadata.File, command metadata.Rename) error {
+func (l leader) renameUnusedImage(ctx context.Context, source metadata.File, command metadata.Rename, completesImport bool) error {
 	l.ReleaseEndedUsers(ctx, source.ID) // The readers of its snapshots refuse only the rename itself.
 	// A guest reconnects to its image by name.
 	err := l.changeUnusedImage(ctx, command.SourceName, command.Force, func() error { return nil })
@@ -225,7 +225,8 @@ func (l leader) renameUnusedImage(ctx context.Context, source metadata.File, com
 	}
 	// An import ends with a rename. The image must not be pinned to, or taken over from, the administrator.
 	if source.Image.Host == pki.AdminIdentity.Name {
-		if _, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "import", source.ID, metadata.MoveImage{File: source.ID}); err != nil {
+		move := metadata.MoveImage{File: source.ID, CompletesImport: completesImport && source.Image.HasPartialImport}
+		if _, err := coordinator.ProposeExclusive(ctx, l.Coordinator, "import", source.ID, move); err != nil {
 			return err
 		}
 	}
