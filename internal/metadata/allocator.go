@@ -204,6 +204,15 @@ func (s *State) ListDirtyRanges(unit base.UnitID, maxRanges int, maxBytes uint64
 	return ranges
 }
 
+// GetFreedBytes returns the bytes of unit that await zeroing, without its never-used end.
+func (s *State) GetFreedBytes(unit Unit) uint64 {
+	byteCount := s.free.Dirty.GetTotal(unit.ID)
+	for run := range s.free.Dirty.Scan(unit.ID, base.DeviceRange{Start: unit.FreedEnd, End: MaxUnitSize}) {
+		byteCount -= run.Length()
+	}
+	return byteCount
+}
+
 // HasZeroedRun reports whether unit has length contiguous zeroed bytes. length is a power of two.
 func (s *State) HasZeroedRun(unit base.UnitID, length uint64) bool {
 	return s.free.Zeroed.FindFit(unit, length, space.WholeUnit()).Length() >= length

@@ -26,9 +26,9 @@ const (
 const (
 	// ArchiveAreaCount lets a unit take a new snapshot while its previous log stays intact.
 	ArchiveAreaCount = 2
-	// maxArchiveAreaRangeCount lets a label list the ranges of an area.
-	maxArchiveAreaRangeCount = 128
-	maxRemovedUnitNameCount  = 256
+	// maxArchiveAreaRangeCount bounds the time of a ReserveArchiveArea. Before cluster version 8, a label must list all ranges.
+	maxArchiveAreaRangeCount, maxLabeledRangeCount = 16384, 128
+	maxRemovedUnitNameCount                        = 256
 	// archiveIndexesPerTerm gives each history 2^44 positions, since a restore skips RestoreTermGap terms.
 	archiveIndexesPerTerm = 1 << 24
 )
@@ -211,10 +211,14 @@ func (c ReserveArchiveArea) apply(s *State) (Unit, error) {
 			return fmt.Errorf("%w: archive area %d of %d bytes in phase %d", ErrInvalid, c.AreaIndex, c.Size, s.last.Archive.Phase)
 		}
 		var area []base.DeviceRange
+		maxRangeCount := maxArchiveAreaRangeCount
+		if s.GetClusterVersion() < base.ClusterVersion8 {
+			maxRangeCount = maxLabeledRangeCount
+		}
 		for remaining := c.Size; remaining > 0; {
 			blocks := s.findArchiveBlocks(*unit, remaining)
-			if blocks.IsEmpty() || len(area) == maxArchiveAreaRangeCount {
-				return fmt.Errorf("%w: unit %q lacks %d zeroed bytes in at most %d ranges for the archive", ErrNoSpace, unit.Name, c.Size, maxArchiveAreaRangeCount)
+			if blocks.IsEmpty() || len(area) == maxRangeCount {
+				return fmt.Errorf("%w: unit %q lacks %d zeroed bytes in at most %d ranges for the archive", ErrNoSpace, unit.Name, c.Size, maxRangeCount)
 			}
 			s.free.Zeroed.Remove(unit.ID, blocks)
 			area, remaining = append(area, blocks), remaining-blocks.Length()

@@ -100,6 +100,11 @@ func (r layeredRelocation) selectHome() (base.UnitID, error) {
 			suitable = append(suitable, unit)
 		}
 	}
+	// The overwrites cannot spill to another unit, as their extents could.
+	lacksHeadroom := func(unit Unit) bool { return !r.state.hasHeadroom(unit.ID) }
+	if preferred := slices.DeleteFunc(slices.Clone(suitable), lacksHeadroom); r.image.Layering.PlainFrom != 0 && r.state.GetClusterVersion() >= base.ClusterVersion8 {
+		suitable = append(preferred, suitable...)
+	}
 	if targets, err := r.state.selectTargets(r.image, suitable); err != nil {
 		return 0, err
 	} else if len(targets) > 0 {

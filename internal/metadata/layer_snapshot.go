@@ -144,6 +144,15 @@ func (s *State) checkSpaceForSnapshot(id base.UnitID) error {
 	return nil
 }
 
+// checkAnyUnitSupportsLayers precedes the snapshot of an image without extents, which can then get them only on such a unit.
+func (s *State) checkAnyUnitSupportsLayers() error {
+	if !slices.ContainsFunc(s.listAllocatableUnits(), func(unit Unit) bool { return unit.checkSupportsLayers() == nil }) {
+		const format = "%w: no unit could store its writes after a snapshot; add one of the cluster's own, of at most %d bytes"
+		return fmt.Errorf(format, ErrLayered, uint64(base.MaxLayeredUnitSize))
+	}
+	return nil
+}
+
 // PrepareSnapshots adds the next head of each image, and returns those layers. An image without
 // layers also gets the one to freeze. The caller puts them on the units, and applies CommitSnapshots or AbandonLayers.
 type PrepareSnapshots struct {
@@ -188,6 +197,9 @@ func (s *State) prepareHead(image File) (frozen, head Layer, err error) {
 	}
 	for _, unit := range frozen.ListUnits() {
 		err = cmp.Or(err, s.checkSpaceForSnapshot(unit))
+	}
+	if len(frozen.Handles) == 0 && s.GetClusterVersion() >= base.ClusterVersion8 {
+		err = cmp.Or(err, s.checkAnyUnitSupportsLayers())
 	}
 	if err == nil {
 		head, err = s.addLayer(image.ID, frozen.ID, nil)

@@ -7,6 +7,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
+// ErrCleanupSpacePending is an ErrSpacePending that only cleanups of layers can end. Unlike a reclaim, those can fail indefinitely.
+var ErrCleanupSpacePending = fmt.Errorf("%w from deleted snapshots or clones", ErrSpacePending)
+
 // getShortageError returns the error of an allocation for which too few blocks are free. It must be
 // called in the state in which the allocation failed: in a later one, the awaited space may have returned.
 func (s *State) getShortageError() error {
@@ -20,17 +23,37 @@ func (s *State) getShortageError() error {
 			return ErrSpacePending
 		}
 	}
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
+		for id := range s.layerCleanups.All() {
+			if s.canCleanUp(id) {
+				return ErrCleanupSpacePending
+			}
+		}
+	}
 	return ErrNoSpace
+}
+
+// canCleanUp reports whether the cleanup of a file's layers can end without the return of a unit.
+func (s *State) canCleanUp(id base.FileID) bool {
+	units := s.usage.Keys(id)
+	for _, layer := range s.ListLayers(id) {
+		units = append(units, layer.ListUnits()...)
+	}
+	return s.areInService(units)
+}
+
+func (s *State) areInService(units []base.UnitID) bool {
+	return !slices.ContainsFunc(units, func(id base.UnitID) bool {
+		unit, _ := s.units.Get(id)
+		return unit.Status != UnitInService
+	})
 }
 
 // isReclaimable reports whether ReclaimFile can free a deleted file without the return of a unit.
 func (s *State) isReclaimable(file File) bool {
 	// A layout needs a fence on the file's units, and a mediated write holds the file until its unit answers.
 	needsUnits := s.layouts.HasGroup(file.ID) || s.GetClusterVersion() >= base.ClusterVersion4
-	return !needsUnits || !slices.ContainsFunc(s.ListFileUnits(file), func(id base.UnitID) bool {
-		unit, _ := s.units.Get(id)
-		return unit.Status != UnitInService
-	})
+	return !needsUnits || s.areInService(s.ListFileUnits(file))
 }
 
 // IsStorageOutOfService reports whether a file has storage, and all of it is on units

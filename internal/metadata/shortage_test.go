@@ -107,3 +107,56 @@ func TestDrainNeedsNoSpaceForDeletedFiles(t *testing.T) {
 	f.addUnit(testUnitSize)
 	mustApply(f, DrainUnit{Unit: f.mustGetFile(live).HomeUnit, Draining: true})
 }
+
+func TestShortageIsTemporaryUntilTheLayersOfADeletedCloneAreRemoved(t *testing.T) {
+	f := newFixture(t, 1)
+	template := f.createImage("template")
+	f.writeExtent(template, 0)
+	clone := f.createClone(f.createSnapshot(template, "base"), "clone")
+	client := f.connectNative("host0")
+	write := newMediatedWrite(newRequester(client), f.fillPool(client, "other"), 1<<20, 1<<20+1)
+	mustApply(f, Remove{Directory: RootID, Name: "clone"})
+	mustApply(f, ReclaimFile{clone})
+	requireError(f, write, ErrCleanupSpacePending)
+	f.runCleanups()
+	requireError(f, write, ErrNoSpace)
+}
+
+func TestAllocationLeavesTheSpaceOfTheLayers(t *testing.T) {
+	f := newFixture(t, 1)
+	image := f.createImage("image")
+	f.writeExtent(image, 0)
+	f.createSnapshot(image, "first")
+	mustApply(f, RecordLayerBytes{Unit: 1, ByteCount: f.getAllocatableBytes() - base.BlockSize})
+	client, other := f.connectNative("host0"), f.createImage("other")
+	writer := f.attachImage(client, other, "vm")
+	requireError(f, newMediatedWrite(writer, other, 0, 2), ErrNoSpace)
+	mustApply(f, newMediatedWrite(writer, other, 0, 1))
+	requireEqual(f, "allocated bytes", f.GetAllocatedBytes(other), base.BlockSize)
+}
+
+func TestEmptyImageGetsNoSnapshotWithoutAUnitForLayers(t *testing.T) {
+	f := newFixture(t, 0)
+	external := mustApply(f, AddUnit{UnitSpec{Name: "external", Size: 1 << 30, ThirdParty: true}, []Replica{{Name: "external"}}}).ID
+	mustApply(f, ActivateUnit{Unit: external})
+	image := f.createImage("image")
+	requireError(f, PrepareSnapshots{[]SnapshotSpec{{Image: image, Name: "first"}}}, ErrLayered)
+	f.addUnit(testUnitSize)
+	f.zeroDirtySpace()
+	f.createSnapshot(image, "first")
+	f.writeExtent(image, 0)
+}
+
+func TestDrainTakesAnImageWithSnapshotsToAUnitWithHeadroom(t *testing.T) {
+	f := newFixture(t, 3)
+	image := f.createImageOn("image", 1)
+	f.writeExtent(image, 1)
+	f.createSnapshot(image, "first")
+	mustApply(f, DrainUnit{Unit: 1, Draining: true})
+	drain := BeginRelocation{File: image, Unit: 1, MaxBytes: mebibyte, CopiesLayers: true}
+	first := mustApply(f, drain).Moves[0].Target.Unit
+	mustApply(f, EndRelocation{File: image, Commit: true})
+	f.finishTransfers()
+	mustApply(f, RecordLayerBytes{Unit: first, ByteCount: f.GetUnitSpace(first).Free() - mebibyte})
+	requireEqual(f, "the next target", mustApply(f, drain).Moves[0].Target.Unit, 5-first)
+}

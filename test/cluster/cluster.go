@@ -45,8 +45,10 @@ type Options struct {
 	ServerCount int
 	// ReplicaCounts has one element per unit.
 	ReplicaCounts []int
-	Topology      *Topology
-	HostCount     int
+	// UnitSize applies without a Topology. 0 means unitSize.
+	UnitSize  config.Size
+	Topology  *Topology
+	HostCount int
 	// DisabledProtection, if it is set, is removed from the product.
 	DisabledProtection mutation.Protection
 	// Hooks adjust the nodes' configurations.
@@ -153,7 +155,7 @@ func (c *Cluster) addNodes(options Options) deployment.Description {
 		options.ReplicaCounts = []int{2, 2}
 	}
 	for index, replicaCount := range options.ReplicaCounts {
-		unit := deployment.Unit{Name: fmt.Sprint("unit", index), Size: unitSize, IsUnmirrored: replicaCount == 1}
+		unit := deployment.Unit{Name: fmt.Sprint("unit", index), Size: cmp.Or(options.UnitSize, unitSize), IsUnmirrored: replicaCount == 1}
 		var replicas []*Node
 		for _, suffix := range "ab"[:replicaCount] {
 			replica := c.newUnitReplica(unit.Name, unit.Name+string(suffix))

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,13 +10,14 @@ import (
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/admin"
+	"github.com/fencefs/fencefs/internal/config"
 )
 
 const mebibyte = 1 << 20
 
 // allocateImage returns an image whose first size bytes have extents, but no data.
 func (c *Cluster) allocateImage(name string, size int) *modelFile {
-	callOnce(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(unitSize)})
+	callOnce(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(size) + uint64(unitSize)})
 	m := &modelFile{Cluster: c, name: name}
 	file := m.open(c.Hosts[0], client.OpenOptions{})
 	c.RequireSuccess(file.Allocate(context.Background(), 0, int64(size)))
@@ -81,5 +83,81 @@ func TestExtentsAndLayersShareTheSizeOfTheirUnit(t *testing.T) {
 		layered.close(file)
 		layered.expected = slices.Repeat([]byte{2}, size)
 		deleteInOrder(snapshot, layered)
+	})
+}
+
+func TestArchiveGrowsIntoFragmentedSpaceAndRestores(t *testing.T) {
+	const runSize, runCount, imageCount = 8 << 10, 1536, 3000
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 1, ReplicaCounts: []int{1}}, func(c *Cluster) {
+		c.RequireProgress("the script", func() {
+			c.allocateImage("filler", int(c.getFreeBytes()-2*runSize*runCount)/(4*mebibyte)*4*mebibyte)
+			var files []*client.File
+			for _, name := range []string{"even", "odd"} {
+				callOnce(c, admin.CreateImage, admin.CreateImageRequest{Name: name, SizeBytes: uint64(unitSize), ExtentSizeBytes: runSize})
+				files = append(files, (&modelFile{Cluster: c, name: name}).open(c.Hosts[0], client.OpenOptions{}))
+			}
+			for index := 0; files[index%2].Allocate(context.Background(), int64(index/2*2*runSize), runSize) == nil; index++ {
+			}
+			c.RequireSuccess(errors.Join(files[0].Close(context.Background()), files[1].Close(context.Background())))
+			callOnce(c, admin.DeleteImage, admin.DeleteImageRequest{Name: "odd"})
+			for range imageCount {
+				callOnce(c, admin.CreateImage, c.newEmptyImageRequest())
+			}
+		})
+		expected := c.listImageNames()
+		c.Servers[0].Kill() // The next leader continues the log from its label.
+		c.Servers[0].Start()
+		c.RequireProgress("a deletion after the restart", func() { CallUntilSuccess(c, admin.DeleteImage, admin.DeleteImageRequest{Name: "filler"}) })
+		c.EraseServers()
+		c.RequireProgress("a restore without a flag", func() { c.RestoreServers(c.Servers[0]) })
+		if actual := c.listImageNames(); len(actual) != len(expected)-1 {
+			c.Fail("the restore has %d images, expected %d", len(actual), len(expected)-1)
+		}
+		callOnce(c, admin.DeleteImage, admin.DeleteImageRequest{Name: "even"})
+	})
+}
+
+// The clock is virtual, so the bound counts the leader's pauses only.
+func TestLargeDeletionIsNotPacedOnAFullDisk(t *testing.T) {
+	const timeout = 5 * time.Second
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 1, ReplicaCounts: []int{1}, UnitSize: 16 * config.GiB}, func(c *Cluster) {
+		large := c.allocateImage("large", int(c.getFreeBytes()))
+		time.Sleep(time.Second)
+		defer c.Units[0][0].FillDisk()()
+		large.delete()
+		time.Sleep(timeout)
+		if status := CallUntilSuccess(c, admin.GetStatus, admin.Empty{}); status.AllocatedBytes > 0 || status.UnzeroedBytes > 0 {
+			c.Fail("%v after the deletion, %d bytes are allocated and %d await zeroing, expected none", timeout, status.AllocatedBytes, status.UnzeroedBytes)
+		}
+	})
+}
+
+func TestRelocationAndFlatteningCountOverwritesAndInheritedExtents(t *testing.T) {
+	const size = 40 * mebibyte
+	MarkParallel(t)
+	Run(t, Options{ServerCount: 1, ReplicaCounts: []int{1, 1}, UnitSize: 128 * config.MiB}, func(c *Cluster) {
+		requireRefusal := func(request admin.RelocateImageRequest) {
+			_, err := CallAdmin(c, admin.RelocateImage, request)
+			if refusal, isRefusal := errors.AsType[*admin.Error](err); !isRefusal || refusal.Code != admin.CodeNoSpace {
+				c.Fail("the first batch of %+v returned %v, expected a refusal for lack of space", request, err)
+			}
+		}
+		image := c.createModelFile("image", size)
+		snapshot := image.createSnapshot("a")
+		image.save(client.OperationWrite, 0, size, 2)
+		time.Sleep(time.Second) // The leader records the pool's size.
+		destination := slices.MinFunc(CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).Units, func(a, b admin.Unit) int { return cmp.Compare(a.AllocatedBytes, b.AllocatedBytes) }).Name
+		filler := c.allocateImage("filler", 64*mebibyte)
+		requireRefusal(admin.RelocateImageRequest{Name: image.name, Unit: destination})
+
+		clone, secondFiller := snapshot.createClone("clone"), c.allocateImage("second-filler", 24*mebibyte)
+		requireRefusal(admin.RelocateImageRequest{Name: clone.name, Unit: destination, Flatten: true})
+		filler.delete()
+		secondFiller.delete()
+		for CallUntilSuccess(c, admin.RelocateImage, admin.RelocateImageRequest{Name: clone.name, Unit: destination, Flatten: true}).RemainingBytes > 0 {
+		}
+		deleteInOrder(clone, snapshot, image)
 	})
 }

@@ -96,6 +96,7 @@ func (r *frameReader) readLabel() (label Label, err error) {
 // WriteLabel stores label, which is a changed result of ReadLabel, as the next version.
 func (v Volume) WriteLabel(group base.DeviceRange, label Label) error {
 	label.Sequence++
+	label.Log.Area = label.Log.Area.GetLabeledRanges()
 	payload := codec.Append(nil, &label)
 	frame := v.encodeFrame(0, 0, payload)
 	if len(frame) > base.BlockSize {

@@ -29,12 +29,15 @@ type Cursor struct {
 	Position base.ArchivePosition
 }
 
-// Log is a snapshot of the metadata, from offset 0 of Area to Start, and the frames of commands from Start to End.
+// Log is a snapshot of the metadata, from offset IndexSize of Area to Start, and the frames of commands from Start to End.
 type Log struct {
-	ID         LogID
-	History    base.HistoryID
+	ID      LogID
+	History base.HistoryID
+	// Area has only its labeled ranges from ReadLabel until FindEnd.
 	Area       Area
 	Start, End Cursor
+	// IndexSize is 0 if a label lists all of Area. Releases up to 0.4.0 refuse a label with any other value.
+	IndexSize uint64
 }
 
 // commandFrameHeader precedes the commands of a frame, each of which follows its length as a varint.
@@ -44,7 +47,10 @@ type commandFrameHeader struct{ Start, End base.ArchivePosition }
 // The result of ErrFull has the size that the snapshot needs as its Start.Offset.
 func (v Volume) CreateLog(area Area, history base.HistoryID, position base.ArchivePosition, snapshot func(io.Writer) error) (Log, error) {
 	w := snapshotWriter{Volume: v, log: Log{ID: LogID(rand.Uint64() | 1), History: history, Area: area}}
-	err := snapshot(&w)
+	err := v.writeIndex(&w.log)
+	if err == nil {
+		err = snapshot(&w)
+	}
 	if err == nil {
 		err = w.flushFrame()
 	}
@@ -150,8 +156,11 @@ func (v Volume) newFrameReader(log Log) *frameReader {
 	return &frameReader{Volume: v, id: log.ID, area: log.Area}
 }
 
-// FindEnd advances log.End over the frames that were appended since its label was written.
+// FindEnd completes log.Area, and advances log.End over the frames that were appended since its label was written.
 func (v Volume) FindEnd(log *Log) (err error) {
+	if err := v.readIndex(log); err != nil {
+		return err
+	}
 	log.End, err = v.newFrameReader(*log).scanCommands(log.End, func([]byte) error { return nil })
 	return err
 }
@@ -173,7 +182,7 @@ func (v Volume) FindLastIndex(log Log) uint64 {
 
 // OpenSnapshot returns the snapshot of log.
 func (v Volume) OpenSnapshot(log Log) io.Reader {
-	return &snapshotReader{frameReader: v.newFrameReader(log), end: log.Start.Offset}
+	return &snapshotReader{frameReader: v.newFrameReader(log), offset: log.IndexSize, end: log.Start.Offset}
 }
 
 type snapshotReader struct {

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -24,6 +26,29 @@ func (c *Coordinator) listUnitsWithLayers() (ids []base.UnitID) {
 // recordPoolSizes makes the allocator count what a cleanup has freed in the pools of those units that are available.
 func (c *Coordinator) recordPoolSizes(units []base.UnitID) error {
 	return c.Units.RecordPoolSizes(slices.DeleteFunc(slices.Clone(units), c.isUnitUnavailable))
+}
+
+// checkRelocationFits refuses a move of a layered image that would stop halfway for lack of space.
+func (c *Coordinator) checkRelocationFits(command metadata.BeginRelocation) error {
+	var demand metadata.RelocationDemand
+	if c.View(func(state *metadata.State) { demand = state.GetRelocationDemand(command) }); demand.ExtentBytes+demand.MaxPoolBytes <= demand.FreeBytes {
+		return nil
+	}
+	poolBytes, err := c.MeasureLayers(demand.Sources)
+	if err == nil {
+		c.View(func(state *metadata.State) { err = state.CheckRelocationFits(demand, poolBytes) })
+	}
+	return err
+}
+
+// resolveShortage ends the wait for cleanups that all fail, since they return no space.
+func (c *Coordinator) resolveShortage(err error) error {
+	if errors.Is(err, metadata.ErrCleanupSpacePending) {
+		if cleanups := c.Units.Jobs.GetStatistics()[cleanupJob.Name]; cleanups.FailingCount > 0 && cleanups.FailingCount == cleanups.JobCount {
+			return fmt.Errorf("%w, and the cleanup of deleted snapshots or clones is failing", metadata.ErrNoSpace)
+		}
+	}
+	return err
 }
 
 // MeasureLayers asks units for the bytes of data that each layer has in their pools. After an error, it lacks some of them.

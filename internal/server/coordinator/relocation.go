@@ -58,6 +58,9 @@ func (c *Coordinator) attemptRelocation(ctx context.Context, command metadata.Be
 	}
 	defer c.relocationSlots.Release(1)
 	if file, _ := c.getFile(command.File); file.IsLayered() {
+		if err := c.checkRelocationFits(command); err != nil {
+			return 0, err
+		}
 		return c.relocateLayeredBatch(ctx, command)
 	} else if command.Unit == 0 && command.Destination == 0 { // It has nothing to flatten.
 		return 0, nil

@@ -186,7 +186,7 @@ func (w *archiveWriter) resumeLog(ctx context.Context) error {
 	if log.History != w.leader.GetHistory().ID { // A restore has read it.
 		return nil
 	}
-	if err := w.volume.FindEnd(&log); scsi.GetSense(err).Key == scsi.MediumError {
+	if err := w.volume.FindEnd(&log); isLogUnreadable(err) {
 		return nil
 	} else if err != nil {
 		return err
@@ -201,9 +201,16 @@ func (w *archiveWriter) resumeLog(ctx context.Context) error {
 	return nil
 }
 
-// findArea returns the index of area among those of unit, or -1.
+// isLogUnreadable reports whether err, a result of FindEnd, is about the stored log and not about the session.
+func isLogUnreadable(err error) bool {
+	return scsi.GetSense(err).Key == scsi.MediumError || errors.Is(err, archive.ErrDamaged)
+}
+
+// findArea returns the index of area, which may be from a label, among those of unit, or -1.
 func findArea(unit metadata.Unit, area archive.Area) int {
-	return slices.IndexFunc(unit.Archive.Areas[:], func(own []base.DeviceRange) bool { return len(own) > 0 && slices.Equal(own, area) })
+	return slices.IndexFunc(unit.Archive.Areas[:], func(own []base.DeviceRange) bool {
+		return len(own) > 0 && slices.Equal(archive.Area(own).GetLabeledRanges(), area.GetLabeledRanges())
+	})
 }
 
 // needsSnapshot leaves a quarter of the space for the commands that arrive meanwhile.

@@ -96,7 +96,7 @@ func (l *link) checkLabel(volume archive.Volume, unit metadata.Unit, label archi
 	log := label.Log
 	isOwnLog := log.History == l.leader.GetHistory().ID
 	if isOwnLog || unit.Witnesses.UnreadIndex != 0 {
-		if err := volume.FindEnd(&log); err != nil && scsi.GetSense(err).Key != scsi.MediumError {
+		if err := volume.FindEnd(&log); err != nil && !isLogUnreadable(err) {
 			return err
 		}
 	}

@@ -22,7 +22,8 @@ const (
 	maxZeroingBytes = 1 << 30
 	// thirdPartyZeroingDepth bounds the commands, of 2 MiB of written zeros each, behind which the leader's other I/O queues.
 	thirdPartyZeroingDepth = 4
-	// releaseInterval is how long freed space collects into a batch while the reserve is full.
+	// releaseInterval is how long freed space collects into a batch while the reserve is full. It thus
+	// limits the rate of a large release, but only while each disk has more space left than that would return.
 	releaseInterval = time.Second
 	// busyPollInterval replaces pollInterval after a batch. An allocation is not a change
 	// that wakes the loop, so a unit could otherwise allocate one reserve per pollInterval.
@@ -73,13 +74,26 @@ type zeroer struct {
 }
 
 func (z *zeroer) listRangesToZero(unit metadata.Unit) (ranges []base.DeviceRange) {
+	availableBytes := z.getAvailableDiskBytes(unit)
 	z.leader.View(func(state *metadata.State) {
-		ranges = ListNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval)
+		ranges = ListNextBatch(state, unit, time.Since(z.batchTime) > releaseInterval || state.GetFreedBytes(unit) > max(availableBytes, maxZeroingBytes))
 		if state.GetUnitSpace(unit.ID).Zeroed < z.archiveStatus.missingBytes.Load() { // An area can exceed the reserve.
 			ranges = state.ListDirtyRanges(unit.ID, reuselog.MaxRangesPerRecord, maxZeroingBytes)
 		}
 	})
 	return ranges
+}
+
+// getAvailableDiskBytes returns the least that a replica of unit can still write, among those that report it.
+func (z *zeroer) getAvailableDiskBytes(unit metadata.Unit) uint64 {
+	availableBytes := uint64(math.MaxUint64)
+	statuses, _ := z.listStatuses(unit)
+	for _, status := range statuses {
+		if status != nil && (status.AvailableBytes > 0 || status.IsDiskFull) {
+			availableBytes = min(availableBytes, status.AvailableBytes+status.ReleasableBytes)
+		}
+	}
+	return availableBytes
 }
 
 // ListNextBatch returns no range if the reserve is full and no release is due.

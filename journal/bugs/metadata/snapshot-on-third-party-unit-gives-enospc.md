@@ -1,11 +1,13 @@
-# Snapshot on third party unit gives ENOSPC (open)
+# A snapshot on a third-party unit gives ENOSPC
 
 A model tester found it in 0.4.0.
 
-**Trigger.** An image without data gets a snapshot, in a cluster of only third-party units.
+**Symptom.** In a cluster of only third-party units, an image without data got a snapshot. Every write then got `ENOSPC` in an empty pool.
 
-**Symptom.** Its writes get `ENOSPC`.
+**Cause.** `PrepareSnapshots` checked only the units on which the image had extents. A layered image allocates only on units that support layers, and there was none.
 
-**Cause.** `prepareHead` checks only the units that hold extents for their support of layers, and not the home unit.
+**Fix.** From cluster version 8, the snapshot of an image without extents is refused unless such a unit accepts allocations.
 
-**Test.** The script `snapshot_on_third_party_unit_gives_enospc`.
+**Cost.** None.
+
+**Test.** `TestEmptyImageGetsNoSnapshotWithoutAUnitForLayers`, and the script `snapshot_on_third_party_unit_gives_enospc`.
