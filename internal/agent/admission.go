@@ -60,12 +60,10 @@ func (a *attachment) openForGuestLocked(c *connection, options client.OpenOption
 	if err != nil {
 		return err
 	}
-	options = applyVerdict(options, verdict, g, request)
-	fingerprint, err := a.openByVerdictLocked(c, options, verdict)
+	fingerprint, err := a.openByVerdictLocked(c, applyVerdict(options, verdict, g, request), verdict)
 	if errors.Is(err, client.ErrNoHandoff) && g.Phase == guest.Announced && !request.IsVhostUser {
-		// The image has no member of this guest, so it is the target of a storage migration. A source that has lost it fails its last flush.
-		options.MayBeIncoming = false
-		fingerprint, err = a.openByVerdictLocked(c, options, verdict)
+		return fmt.Errorf("another user has taken image %q since this guest had it; if the guest's source uses another image, "+
+			"and a storage migration may overwrite this one, use the export name %q: %w", a.key.Image, a.key.Image+tagSeparator+string(RoleIncoming), err)
 	}
 	if err != nil {
 		return err

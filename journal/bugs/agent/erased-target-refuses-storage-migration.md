@@ -1,4 +1,4 @@
-# Erased target refuses storage migration
+# Erased target refuses storage migration (open)
 
 A model tester found it in 0.4.0.
 
@@ -8,9 +8,12 @@ A model tester found it in 0.4.0.
 
 **Cause.** The tool's take marks the first attempt's guest as outdated, and every disk of an announced migration is opened as possibly incoming.
 
-**Fix.** If libvirt has announced a migration, and an NBD disk's image has no member of that guest, the agent opens it as for a booting guest.
-The mark protects against saved memory, which such a QEMU does not load. A source that has really lost the image fails its last flush, and with it the migration.
+**A failed fix.** The agent opened such a disk of an announced migration as for a booting guest, since a source that has lost the image fails its last flush.
+But a job writes before that flush, so it [erased a later user's data](storage-migration-of-revoked-guest-erases-image.md). That was undone.
 
-**Cost.** A second open in that case. A vhost-user disk, whose source sends no flush, is still refused.
+**Other ideas.** The servers' record of the guest's disks cannot tell the cases apart, because the first attempt's destination replaces it.
+The absence of a barred attachment with the guest's UUID proves nothing once the source's host has been removed.
 
-**Test.** The script `erased_target_refuses_storage_migration`.
+**What changed.** The error names the cause, and the export name `NAME//incoming`, with which the retry succeeds.
+
+**Test.** The script `erased_target_refuses_storage_migration`, which passes with `--advice`.
