@@ -92,6 +92,7 @@ func (o operator) runRestore(commandHeading string, commandIndex int) (output st
 	for _, node := range o.Servers {
 		o.runBlock(heading, 0, node)
 	}
+	o.runBlock(heading, 0, o.Servers[0]) // A later restore repeats this step, beside the directory of the earlier one.
 	output = o.runBlock(commandHeading, commandIndex, o.Servers[0])
 	for _, node := range o.Servers {
 		o.runBlock(heading, 2, node)
