@@ -20,6 +20,7 @@
 | [client-suspicions](decisions/client-suspicions.md) | Suspected bugs of the client and of ownership that led to no change |
 | [cloned-hosts](decisions/cloned-hosts.md) | A second machine under a host's name |
 | [cluster-version](decisions/cluster-version.md) | The cluster version |
+| [contradictions](decisions/contradictions.md) | Contradictions between the documents |
 | [corrupt-copies](decisions/corrupt-copies.md) | A corrupt block on the new primary |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | The cost of the fixes |
 | [deployment-trial](decisions/deployment-trial.md) | Following the deployment guide |
