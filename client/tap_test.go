@@ -59,7 +59,7 @@ func (t *commandTap) interceptNext(opcode scsi.Opcode, change func(*iscsi.Header
 	}
 }
 
-// delayNext holds the next command with opcode until action has returned. Pings pass meanwhile, so its session outlasts any action.
+// delayNext holds the next command with opcode, and all later ones, until action has returned. Pings pass meanwhile, so its session outlasts any action.
 func (t *commandTap) delayNext(opcode scsi.Opcode, action func()) {
 	t.interceptNext(opcode, func(*iscsi.Header) { t.delay = action })
 }
@@ -97,6 +97,8 @@ type tappedConn struct {
 	net.Conn
 	tap     *commandTap
 	pending []byte // The start of an incomplete PDU.
+	// lastSent is closed once the latest command is sent. It is nil until one is delayed.
+	lastSent chan struct{}
 }
 
 func (c *tappedConn) Write(data []byte) (int, error) {
@@ -111,9 +113,17 @@ func (c *tappedConn) Write(data []byte) (int, error) {
 		if header.Opcode() == iscsi.OpCommand {
 			delay = c.tap.recordCommand(header, c.RemoteAddr().String())
 		}
-		if delay != nil {
+		if delay != nil || c.lastSent != nil && header.Opcode() == iscsi.OpCommand { // A target drops a command that overtakes another.
+			previous, sent := c.lastSent, make(chan struct{})
+			c.lastSent = sent
 			go func(pdu []byte) {
-				delay()
+				defer close(sent)
+				if previous != nil {
+					<-previous
+				}
+				if delay != nil {
+					delay()
+				}
 				_, _ = c.Conn.Write(pdu) // The session's reader sees a broken connection.
 			}(slices.Clone(c.pending[:size]))
 		} else if _, err := c.Conn.Write(c.pending[:size]); err != nil {
