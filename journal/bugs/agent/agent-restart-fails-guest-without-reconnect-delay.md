@@ -1,4 +1,4 @@
-# An agent's restart fails a QEMU without `reconnect-delay` (open)
+# An agent's restart fails a QEMU without `reconnect-delay` (partly open)
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,8 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** Without that option, QEMU fails requests while it has no connection. libvirt 9.0 does not pass it.
 
-**Why it is open.** The agent would have to keep NBD connections open across its restart, with their protocol state. No fix was attempted when the script was written.
+**Fix.** An agent that stops in order [hands its NBD connections over](../../decisions/current-hypervisors.md) to the next.
 
-**Test.** The script `agent_restart_fails_guest_without_reconnect_delay`, as an expected failure.
+**Still open** (`--kill`): a killed agent hands nothing over.
+
+**Test.** The script `agent_restart_fails_guest_without_reconnect_delay`.

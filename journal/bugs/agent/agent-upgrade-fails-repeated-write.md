@@ -1,4 +1,4 @@
-# An agent's upgrade failed a repeated write
+# An agent's upgrade failed a repeated write (partly open)
 
 **Found by** a model tester.
 

@@ -1,4 +1,4 @@
-# Killing the agent with its keeper stalled a paused guest's disk
+# Killing the agent with its keeper stalled a paused guest's disk (partly open)
 
 Reproduced by the model that fixed the agent. The guest ran after its resume, and hung at the agent's next restart.
 

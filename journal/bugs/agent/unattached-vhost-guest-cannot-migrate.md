@@ -1,4 +1,4 @@
-# A vhost-user guest with a read-only or shared disk could not migrate
+# A vhost-user guest with a read-only or shared disk could not migrate (partly open)
 
 The README listed it after the [fix for shared images](shared-image-migration-loses-writes.md).
 

@@ -1,4 +1,4 @@
-# The current save of a vhost-user guest without rings is refused (open)
+# The current save of a vhost-user guest without rings is refused
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,8 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** The guest starts new rings, which have no fingerprint. An outdated guest that wakes from a suspend to RAM looks the same.
 
-**Why it is open.** It is the cost of [refusing that guest](suspend-to-ram-admits-outdated-save.md). No further fix was attempted.
+**Why it was open.** It is the cost of [refusing that guest](suspend-to-ram-admits-outdated-save.md). No further fix was attempted.
 
-**Test.** The script `vhost_save_without_rings_is_refused`, as an expected failure.
+**Test.** The script `vhost_save_without_rings_is_refused`.
+
+**Since 0.4.0** a managed save [needs no rings](../../decisions/saved-memory.md). Any other save needs `image allow-restore`, which the script now runs, so that refusal is intended.

@@ -1,4 +1,4 @@
-# After a backup, a rejected write on a full thin target cannot be discarded (open)
+# After a backup, a rejected write on a full thin target cannot be discarded
 
 Found by a model tester of the fixes to the restore. [The probe before a discard](../restore/restore-undoes-repeated-discard.md) caused it.
 
@@ -18,4 +18,6 @@ Either that discard fails, or a restore undoes it.
 
 **Left to try.** The last two would narrow the case, to targets without a reliable `UNMAP` or to clusters of one unit. Neither removes it.
 
-**Test.** The script, as an expected failure.
+**Test.** The script.
+
+**Fix.** Since 0.4.0, [the archive](../../decisions/metadata-archive.md) records the discard on another unit. It still fails if no unit accepts the archive, and the target rejects zeros too.

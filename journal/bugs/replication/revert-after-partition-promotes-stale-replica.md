@@ -1,4 +1,4 @@
-# A revert after a partition promotes a stale secondary
+# A revert after a partition promotes a stale secondary (partly open)
 
 A model tester found it in the witnesses of in-sync sets, with a server in QEMU.
 

@@ -1,4 +1,4 @@
-# After a backup, a large discard waits for a stopped unit
+# After a backup, a large discard waits for a stopped unit (open)
 
 Found by a model tester of the server's and the restore's fixes. Open.
 

@@ -1,4 +1,4 @@
-# A restore readmits a host whose removal no unit has recorded (open)
+# A restore readmits a host whose removal no unit has recorded (in the fault model)
 
 Known from the code or the design, and reproduced by a model.
 

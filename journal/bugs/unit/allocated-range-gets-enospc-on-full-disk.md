@@ -1,4 +1,4 @@
-# Open: an allocated range gets ENOSPC on a full unit disk
+# An allocated range gets ENOSPC on a full unit disk (open)
 
 **Found by** the model that listed the promises, as one of six contradictions about units.
 

@@ -1,4 +1,4 @@
-# A full or slow replica was not replaced
+# A full or slow replica was not replaced (partly open)
 
 **Found by** a model tester of the project's records.
 
