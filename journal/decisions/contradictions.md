@@ -23,7 +23,7 @@
 | An NBD guest sees a resize at its next open, or after an agent's restart | Fixed: at a reconnection, which the agent causes if the guest has `reconnect-delay` |
 | No promise depends on a clock, and a kill costs no right answer; the guard against block jobs has timeouts, and a resent write can replace another | No safety rule has a clock, and that guard does. Both cases are open, and the promises link to them |
 | A rolling upgrade costs no error; some guests and mounts need steps | The promise has a † and links to the upgrade steps |
-| An attached image only grows, and a tool reads one state; `--force` shrinks, and Go programs must opt in | The promises name `--force`, which revokes the users first, and `RequireConsistentReads` |
+| An attached image only grows, and a tool reads one state; `--force` shrinks, and Go programs must opt in | The first promise names `--force`, which revokes the users before it shrinks. The default of Go programs is now a known issue |
 | Only the restore of a backup stops guests | Every restore does, as do an upgrade from before 0.3.0 and a shutdown. The manual lists them |
 | The ring loses nothing to two damaged tables; it can with a damaged directory or data | The changelog has that condition. The storage page has the cases |
 | A unit has 131,071 or 131,070 layers; the guide installed an earlier package | 131,070, since the highest handle stands for none. The guide installs 0.5.0 |
