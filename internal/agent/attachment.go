@@ -64,6 +64,11 @@ type attachment struct {
 	// hasUnreportedStop means that the previous agent has seen the guest stop, and the file is not open again yet.
 	// If the leader learned of the guest's exit meanwhile, it would refuse the guest's destination or restore.
 	hasUnreportedStop atomic.Bool
+	// connectionCount includes the connections to this agent that have ended.
+	connectionCount atomic.Int64
+	// hasUnflushedWrite means that a system QEMU has modified the disk since its last flush, which no stopped source of a migration has.
+	hasUnflushedWrite atomic.Bool
+	wasQueried        atomic.Bool // By a destination.
 	// submitMutex makes the check and the submission of nbdDevice.Submit one step.
 	submitMutex sync.Mutex
 
@@ -164,6 +169,7 @@ func (a *attachment) resumeAndUnlock() {
 
 // addConnectionLocked opens the file unless it is open.
 func (a *attachment) addConnectionLocked(request openRequest) (err error) {
+	a.connectionCount.Add(1)
 	a.updateState(func() { a.setConnectionsLocked(append(slices.Clip(a.listConnections()), request.connection)) })
 	switch socket := request.connection.socket; {
 	case socket != nil && socket.isDetached():
@@ -362,6 +368,7 @@ func (a *attachment) endLocked() {
 	if a.stopWatching != nil {
 		a.stopWatching()
 	}
+	a.logFailure("cannot record the end of a migration's source", a.recordKilledSource())
 	if file := a.file.Load(); file != nil {
 		if a.disk != nil && isCurrentBoot(a.key.Peer.BootID) {
 			a.logFailure("cannot record a guest's orderly end", ignoreIfDone(t.ctx, file.RecordHandoff(t.ctx)))
@@ -386,11 +393,6 @@ func (a *attachment) endLocked() {
 	a.logFailure("cannot remove the record of a QEMU's NBD nodes", t.records.nodes.remove(a.key.getStoreKey()))
 	a.logFailure("cannot remove the modification table of an attachment", os.RemoveAll(t.records.getRuntimePath(resendTableKind, a.key)))
 	a.logFailure("cannot remove the order marker of an attachment", os.RemoveAll(t.records.getRuntimePath(orderMarkerKind, a.key)))
-	if activity := a.getActivity(); activity.Incarnation != 0 {
-		key := sourceKey{a.imageID, a.key.formatOwner()}
-		t.killedSources.Store(key, activity)
-		time.AfterFunc(killedSourceLifetime, func() { t.killedSources.Delete(key) })
-	}
 	a.updateState(func() { delete(t.byKey, a.key) })
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -39,9 +40,8 @@ type attachmentTable struct {
 	stagingPool *semaphore.Weighted
 	logger      *slog.Logger
 	// wasSynced means that the previous agent left no unsynced write.
-	wasSynced bool
-	// killedSources maps a sourceKey to the last client.Activity of an attachment that has ended without NBD_CMD_DISC.
-	killedSources sync.Map
+	wasSynced     bool
+	killedSources killedSourceTable
 
 	mutex sync.Mutex // Taken after attachment.mutex.
 	byKey map[attachmentKey]*attachment
@@ -51,6 +51,8 @@ type attachmentTable struct {
 func loadAttachmentTable(ctx context.Context, records attachmentRecords, guests *guestTable, limits limits, logger *slog.Logger) (*attachmentTable, error) {
 	t := &attachmentTable{ctx: ctx, records: records, guests: guests, limits: limits, logger: logger, byKey: map[attachmentKey]*attachment{}}
 	t.ioReportRequests, t.stagingPool = make(chan struct{}, 1), semaphore.NewWeighted(sharedStagingSize)
+	t.killedSources.records.directory = filepath.Join(records.runtimeDirectory, "killed-sources")
+	t.killedSources.load()
 	_, markerError := os.Stat(records.getSyncMarkerPath())
 	t.wasSynced = markerError == nil
 	loaded, corruptions, err := records.list()

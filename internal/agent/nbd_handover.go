@@ -35,7 +35,11 @@ type heldNBDState struct {
 
 // KeepConnection implements nbd.Keeper.
 func (c *connection) KeepConnection(descriptor int, state nbd.State) error {
-	if c.opened == nil || hasPollEvent(uintptr(descriptor), unix.POLLRDHUP) {
+	endEvent := int16(unix.POLLHUP)
+	if c.hasSibling.Load() || c.drainContext.Err() != nil { // The next agent would not know what a sibling has overwritten.
+		endEvent = unix.POLLRDHUP
+	}
+	if c.opened == nil || hasPollEvent(uintptr(descriptor), endEvent) {
 		return nil
 	}
 	err := c.server.holdNBDConnection(descriptor, heldNBDState{state, c.getGuardProgress()})
@@ -113,8 +117,8 @@ func (s *server) resumeNBDConnection(conn *net.UnixConn, stateFile *os.File, soc
 	}
 	c.isAdopted, c.heldGuard = true, state.Guard
 	commit := func() error {
-		// A client that has closed the connection may have overwritten the ranges of state.Input through another one.
-		if !c.isOpen() {
+		// A client that has half-closed the connection may have overwritten the ranges of state.Input through another one. A later one drains this first.
+		if !c.canReceiveReplies() || !c.isOpen() && c.opened != nil && c.opened.connectionCount.Load() > 1 {
 			return errors.New("the client has closed the connection of the previous agent")
 		}
 		defer releaseHold()

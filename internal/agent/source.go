@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"strings"
-	"time"
 
 	"github.com/fencefs/fencefs/client"
 	"github.com/fencefs/fencefs/internal/agent/blockjob"
@@ -13,24 +12,15 @@ import (
 
 // This file is the source's side of mirrorGuard.
 
-// killedSourceLifetime exceeds sourceEndTimeout by the time that a job's request may take to reach its destination's agent.
-const killedSourceLifetime = time.Minute
-
-type sourceKey struct {
-	imageID uint64
-	owner   string
-}
-
 // getOwnerActivity implements client.Config.GetOwnerActivity.
 func (t *attachmentTable) getOwnerActivity(imageID uint64, owner string) client.Activity {
 	for _, a := range t.listAttachments() {
 		if a.imageID == imageID && a.key.formatOwner() == owner {
+			a.wasQueried.Store(true)
 			return a.getActivity()
 		}
 	}
-	stored, _ := t.killedSources.Load(sourceKey{imageID, owner})
-	activity, _ := stored.(client.Activity)
-	return activity
+	return t.killedSources.findRecord(sourceKey{imageID, owner}).Activity
 }
 
 func (a *attachment) getActivity() (activity client.Activity) {
@@ -52,6 +42,9 @@ func (d nbdDevice) observeRequestsLocked(requests []*block.Request) []*block.Req
 		// After the last flush, qcow2 writes its header if it has lazy refcounts, and reads its bitmap directory for a query.
 		if (request.Operation != block.Write || request.Offset != 0) && !blockjob.IsFormatRead(request) {
 			a.isUnflushed.Store(request.Operation != block.Flush)
+			if request.Operation != block.Read {
+				a.hasUnflushedWrite.Store(isModifying(request))
+			}
 		}
 	}
 	admitted, deferred := a.readOrder.Split(requests)

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -95,6 +96,20 @@ func TestWaitingMirrorErasesNothingAfterAFault(t *testing.T) {
 			s.requirePattern("7")
 		})
 	}
+}
+
+// The destination's zeroing stands for a job's first request that has been delayed.
+func TestMirrorOfAKilledSourceIsRefusedAfterARestartOfItsAgent(t *testing.T) {
+	s := &guestScenario{startCluster(t, 64*config.MiB), t, "raw"}
+	source := s.startPatternSource("unmap")
+	destination, _ := s.startMirrorDestination(imageName)
+	source.runDiskCommands("write -P 7 1M 4k")
+	source.kill()
+	s.waitForLog(0, fmt.Sprintf("msg=detached node=%s image=%s pid=%d", s.Agents[0].Name, imageName, source.command.Process.Pid))
+	s.restartAgent(0)
+	destination.runDiskCommands("write -z 0 16M")
+	s.waitForLog(1, mirrorRefusalText)
+	s.requirePattern("7")
 }
 
 // The job's first write would replace the table that the source has allocated, and its agent cannot report that write.

@@ -90,7 +90,7 @@ func isUnlinked(descriptor int) bool {
 // isUnreachable means that no agent can connect any more, so that no expiry is worth waiting for.
 func removeClosedConnections(held heldConnections, isUnreachable bool) {
 	maps.DeleteFunc(held, func(_ connectionID, message protocol.Message) bool {
-		eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(message.Files[0]), Events: unix.POLLRDHUP}}, 0)
+		eventCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(message.Files[0]), Events: unix.POLLHUP}}, 0) // A half-closed one awaits replies.
 		isOver := eventCount > 0 || hasExpired(message, isUnreachable)
 		if isOver {
 			message.CloseFiles()

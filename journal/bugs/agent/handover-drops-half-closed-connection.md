@@ -1,4 +1,4 @@
-# A handover drops a half-closed NBD connection (open)
+# A handover drops a half-closed NBD connection
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The keeper and both agents take `POLLRDHUP` for the end of a connection, although its input is unread.
 
-**Script.** `handover_drops_half_closed_connection`.
+**Fix.** They take only `POLLHUP` for that. A half-closed connection is still dropped beside another one of its attachment, whose writes the repeated requests could undo.
+
+**What remains.** A connection whose `NBD_CMD_DISC` or end the stopping agent has already read is not passed on, so its unanswered requests fail.
+
+**Test.** The script `handover_drops_half_closed_connection`.
