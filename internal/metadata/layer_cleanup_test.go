@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -79,4 +80,21 @@ func TestOldDiskIsReadThroughItsHeadWhereExtentsHaveBecomePlain(t *testing.T) {
 	requireEqual(f, "report", f.restoreOldTable(rows), LayerReport{})
 	requireEqual(f, "is plain", getHandle(f.mapExtent(image, 0)) == base.PlainHandle, false)
 	f.requireLayersRemovable()
+}
+
+func TestBatchOfALayeredRelocationHasFewVersions(t *testing.T) {
+	const snapshotCount, extentCount = 255, 8
+	f := newFixture(t, 2)
+	image := f.createImageOn("image", 1)
+	for index := range extentCount {
+		f.writeExtent(image, 2*index)
+	}
+	for index := range snapshotCount {
+		f.createSnapshot(image, fmt.Sprint("snapshot", index))
+	}
+	var versionCount int
+	for _, move := range mustApply(f, BeginRelocation{File: image, Destination: 2, MaxBytes: 1 << 40, CopiesLayers: true}).Moves {
+		versionCount += len(f.ListVersionCopies(image, move))
+	}
+	requireEqual(f, "versions", versionCount, maxMovesPerRelocation)
 }

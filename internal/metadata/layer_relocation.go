@@ -176,8 +176,11 @@ func (r layeredRelocation) scanSources(yield func(extent base.Extent, isInherite
 		})
 	}
 	for extent := range s.committed.scan(r.File, allBlocks) {
+		if continues && !r.mustLeave(extent.Unit) {
+			continue
+		}
 		for part := range s.births.tile(r.File, extent.Range) {
-			if !continues || r.mustLeave(extent.Unit) && !yield(extent.Clip(part), false) {
+			if !continues || !yield(extent.Clip(part), false) {
 				return
 			}
 		}
@@ -192,6 +195,16 @@ func (s *State) GetRemainingBytes(command BeginRelocation) (byteCount uint64) {
 		return true
 	})
 	return byteCount
+}
+
+// HasRemainingBytes reports whether GetRemainingBytes is not 0. It stops at the first such extent.
+func (s *State) HasRemainingBytes(command BeginRelocation) (isFound bool) {
+	image, _ := s.files.Get(command.File)
+	s.newLayeredRelocation(command, image).scanSources(func(base.Extent, bool) bool {
+		isFound = true
+		return false
+	})
+	return isFound
 }
 
 func (r layeredRelocation) begin() (Relocation, error) {
@@ -211,13 +224,17 @@ func (r layeredRelocation) begin() (Relocation, error) {
 	// Each layer may have its own version of every block.
 	remainingBytes := min(r.MaxBytes, max(r.MaxBytes/uint64(len(s.layersByFile.Keys(r.File))), minLayeredBatchSize))
 	remainingBytes = max(remainingBytes-remainingBytes%base.BlockSize, base.BlockSize)
+	maxSourceCount := maxMovesPerRelocation
+	if s.GetClusterVersion() >= base.ClusterVersion8 { // Each version of each move takes round trips.
+		maxSourceCount /= len(s.layersByFile.Keys(r.File))
+	}
 	var sources []base.Extent
 	r.scanSources(func(extent base.Extent, isInherited bool) bool {
 		source := extent.Clip(base.NewRange(extent.Range.Start, remainingBytes))
 		if sources, remainingBytes = append(sources, source), remainingBytes-source.Range.Length(); isInherited {
 			relocation.FlattenedEnd = source.Range.End
 		}
-		return remainingBytes > 0 && len(sources) < maxMovesPerRelocation
+		return remainingBytes > 0 && len(sources) < maxSourceCount
 	})
 	if len(sources) == 0 {
 		return Relocation{File: r.File}, r.finish(placed)

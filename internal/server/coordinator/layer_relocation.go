@@ -32,8 +32,8 @@ func (c *Coordinator) relocateLayeredBatch(ctx context.Context, command metadata
 	start, sources := c.BeginRead(), c.listUnitsOfFiles(command.File)
 	err = c.runWithoutLayouts(ctx, "relocation", readers, func() (err error) {
 		moveCount, err = c.moveVersions(ctx, command)
-		var remainingBytes uint64
-		if c.View(func(state *metadata.State) { remainingBytes = state.GetRemainingBytes(command) }); err == nil && moveCount > 0 && remainingBytes == 0 {
+		var hasRemainingBytes bool
+		if c.View(func(state *metadata.State) { hasRemainingBytes = state.HasRemainingBytes(command) }); err == nil && moveCount > 0 && !hasRemainingBytes {
 			_, err = c.moveVersions(ctx, command) // The batch without moves ends the relocation.
 		}
 		c.confirmSources(start, sources)

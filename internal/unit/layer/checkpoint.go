@@ -3,11 +3,9 @@ package layer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // checkpointBatchSize is the number of blocks that a checkpoint copies for one flush of the journal.
@@ -20,7 +18,7 @@ func (e *engine) isCheckpointUrgentLocked() bool {
 }
 
 func (e *engine) isCheckpointDueLocked() bool {
-	return e.isCheckpointUrgentLocked() || e.allocator.unreleasedCount > 0 || e.allocator.needsSweep || e.replay.Load() != nil
+	return e.isCheckpointUrgentLocked() || e.allocator.unreleasedCount > 0 || e.allocator.needsSweep || e.replay.Load() != nil || len(e.emptyDirectories) > 0
 }
 
 // runMaintenance is checkpointIf, and the work that may wait for the next one.
@@ -28,7 +26,7 @@ func (e *engine) runMaintenance(isNeededLocked func() bool) error {
 	if err := e.checkpointIf(isNeededLocked); err != nil {
 		return err
 	}
-	if err := e.maintainSpare(); err != nil || !e.needsSync.Swap(false) {
+	if err := errors.Join(e.releaseDirectories(), e.maintainSpare()); err != nil || !e.needsSync.Swap(false) {
 		return err
 	}
 	return e.device.Sync()
@@ -153,35 +151,5 @@ func (e *engine) writeScatteredBlocks(numbers []blockNumber, data []byte) error 
 		}
 		data = data[run.count*blockSize:]
 	}
-	return nil
-}
-
-// writeReplayedBlocks applies the recovered changes on the device. It precedes every write of a later change.
-func (e *engine) writeReplayedBlocks() error {
-	replay := e.replay.Load()
-	if replay == nil {
-		return nil
-	}
-	data := make([]byte, min(len(replay.lastIndexes), checkpointBatchSize)*blockSize)
-	for numbers := range slices.Chunk(slices.Sorted(maps.Keys(replay.lastIndexes)), checkpointBatchSize) {
-		var group errgroup.Group
-		group.SetLimit(readConcurrency)
-		for index, number := range numbers {
-			group.Go(func() error {
-				block, err := e.readMetadataBlock(number)
-				if err == nil {
-					block.words.encode(data[index*blockSize:])
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		if err := e.writeScatteredBlocks(numbers, data); err != nil {
-			return err
-		}
-	}
-	e.replay.Store(nil)
 	return nil
 }

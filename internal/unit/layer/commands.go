@@ -73,6 +73,7 @@ func (e *engine) Reset(extent base.DeviceRange) error {
 // resetBlocks makes every layer inherit part from home, and drops the pages that then own nothing.
 func (r lockedRegion) resetBlocks(part base.DeviceRange) error {
 	if err := r.loadAllPages(); err != nil || len(r.pages) == 0 {
+		r.recordEmptyDirectory()
 		return err
 	}
 	r.changeCount++

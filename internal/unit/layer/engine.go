@@ -85,6 +85,8 @@ type engine struct {
 	allocator   allocator
 	tableBlocks []*metadataBlock
 	dirtyBlocks []*metadataBlock
+	// emptyDirectories has, by region, a position after the last record of each directory that has lost its pages.
+	emptyDirectories map[uint64]position
 
 	redirectedCount, checkpointCount atomic.Uint64
 }
@@ -99,6 +101,7 @@ func newEngine(options Options) *engine {
 		device:   options.Device, unitSize: options.UnitSize, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		refillRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1), getPoolLimit: options.GetPoolLimit,
 	}
+	e.emptyDirectories = map[uint64]position{}
 	e.spareBlockCount = computeSpareBlockCount(options.UnitSize)
 	e.cache.limit = int64(cmp.Or(options.CacheSize, DefaultCacheSize))
 	e.lifetime, e.cancel = context.WithCancelCause(context.Background())

@@ -352,3 +352,63 @@ func TestDataPathDoesNotAllocate(t *testing.T) {
 	require.NoError(t, errors.Join(errs...))
 	require.Equal(t, allocationCount, 0)
 }
+
+func TestCorruptPageWithRecoveredChangesBlocksNoOtherRegion(t *testing.T) {
+	f, device := newMemoryFixture(t, 0)
+	f.setLayer(1, 0, base.LayerLive)
+	f.writeValue(1, 0, 1)
+	require.NoError(t, f.Checkpoint())
+	f.writeValue(1, 1, 2)
+	f.writeValue(1, 0, 0)
+	f.flush()
+	device.corrupt[firstPageOffset] = true
+	for range 2 {
+		device.cutPower(newRandom(1), 1)
+		f.reopen()
+		for round := range uint64(2) {
+			f.writeValue(1, blocksPerRegion+round, 3)
+			require.NoError(t, f.Checkpoint())
+		}
+		if f.Read(newBlock(0), getAddress(1, 1)) == nil {
+			t.Fatal("the corrupt page has become readable")
+		}
+	}
+	delete(device.corrupt, firstPageOffset) // As a repair from the mirror does.
+	for range 2 {
+		f.expectValue(1, 0, 0)
+		f.expectValue(1, 1, 2)
+		f.expectConsistent()
+		require.NoError(t, f.Checkpoint())
+		f.reopen()
+	}
+}
+
+func TestDirectoryWithoutPagesTakesNoSpace(t *testing.T) {
+	f, device := newMemoryFixture(t, 0)
+	f.setLayer(1, 0, base.LayerLive)
+	f.setLayer(2, 0, base.LayerLive)
+	f.writeValue(1, 0, 1)
+	f.writeValue(1, blocksPerRegion, 1)
+	f.deleteLayer(1, 0, wholeUnit)
+	f.writeValue(2, 0, 2)
+	require.NoError(t, f.Checkpoint())
+	require.Equal(t, device.listAllocatedBlocks(memoryAreas.Directory), []base.DeviceOffset{memoryAreas.Directory.Start})
+	f.writeValue(2, blocksPerRegion, 3)
+	f.flush()
+	f.reopen()
+	f.expectValue(2, 0, 2)
+	f.expectValue(2, blocksPerRegion, 3)
+}
+
+// Recovery takes a new directory that is zero for a lost write, and would drop the flushed transactions after it.
+func TestEmptyDirectoryStaysWhileTheJournalHasItsRecords(t *testing.T) {
+	f, _ := newMemoryFixture(t, 0)
+	f.setLayer(1, 0, base.LayerLive)
+	f.writeValue(1, 0, 1)
+	f.writeValue(1, blocksPerRegion, 2)
+	require.NoError(t, f.Reset(base.DeviceRange{End: regionSize}))
+	f.flush()
+	require.NoError(t, f.ReleaseDirectories())
+	f.reopen()
+	f.expectValue(1, blocksPerRegion, 2)
+}

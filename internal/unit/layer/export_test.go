@@ -41,6 +41,8 @@ func (e *engine) Checkpoint() error {
 
 func (e *engine) RefillReserve() error { return e.refillReserve() }
 
+func (e *engine) ReleaseDirectories() error { return e.releaseDirectories() }
+
 func (e *engine) IsSpareInUse() bool { return e.spare.userCount.Load() > 0 }
 
 // EvictRegion drops the clean blocks of a region.

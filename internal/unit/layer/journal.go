@@ -145,9 +145,7 @@ func (e *engine) lockWithJournalSpace(recordCount uint64) error {
 	if limit := (e.journalBlockCount - 2) * recordsPerBlock; recordCount > limit {
 		return fmt.Errorf("%w: a transaction has %d records, and the journal holds %d", store.ErrNoSpace, recordCount, limit)
 	}
-	hasSpace := func() bool {
-		return e.log.head.Load()+recordCount <= (e.log.tail.getSequence()+e.journalBlockCount-1)*recordsPerBlock
-	}
+	hasSpace := func() bool { return e.hasJournalSpaceLocked(recordCount) }
 	for e.mutex.Lock(); !hasSpace(); e.mutex.Lock() {
 		e.mutex.Unlock()
 		if err := e.checkpointIf(func() bool { return !hasSpace() }); err != nil {
@@ -155,6 +153,10 @@ func (e *engine) lockWithJournalSpace(recordCount uint64) error {
 		}
 	}
 	return nil
+}
+
+func (e *engine) hasJournalSpaceLocked(recordCount uint64) bool {
+	return e.log.head.Load()+recordCount <= (e.log.tail.getSequence()+e.journalBlockCount-1)*recordsPerBlock
 }
 
 func (e *engine) WriteJournal() error { return e.writeJournalUpTo(e.log.head.Load()) }

@@ -130,6 +130,11 @@ func (r lockedRegion) storePage(p *page) error {
 		r.engine.abandonBlocks(r.stripe.transaction.allocated...)
 		return err
 	}
+	if len(r.pages) == 0 {
+		r.engine.mutex.Lock()
+		delete(r.engine.emptyDirectories, r.index)
+		r.engine.mutex.Unlock()
+	}
 	added := page{p.handle, block.number, block}
 	r.setSlot(len(r.pages), added)
 	r.stripe.transaction.addToCount(p.handle, rowPageCount, 1)
@@ -163,6 +168,7 @@ func (r lockedRegion) dropPage(slot int) error {
 	r.engine.cache.size.Add(-blockSize * int64(1+len(r.directory)-blockCount))
 	r.pages[slot] = r.pages[last]
 	r.pages, r.directory = slices.Delete(r.pages, last, last+1), slices.Delete(r.directory, blockCount, len(r.directory))
+	r.recordEmptyDirectory()
 	return nil
 }
 

@@ -75,6 +75,11 @@ func (e *engine) markBlocksLocked(run blockRun, isUsed bool, head uint64) {
 	}
 }
 
+func (e *engine) isBlockUsedLocked(number blockNumber) bool {
+	index := e.getPoolIndex(number)
+	return e.allocator.bitmapBlocks[index/bitsPerBitmapBlock].words[1+index%bitsPerBitmapBlock/64]&(1<<(index%64)) != 0
+}
+
 // copyBitmapLocked returns the used blocks.
 func (e *engine) copyBitmapLocked() *bitset.BitSet {
 	content := make([]uint64, 0, len(e.allocator.bitmapBlocks)*(wordsPerBlock-1))

@@ -10,24 +10,6 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// replayIndex finds the recovered records of a page or a directory, so that recovery need not read either. It is immutable.
-type replayIndex struct {
-	records []record
-	// The indexes in records of each block's last record, and of each record's predecessor. They start at 1.
-	lastIndexes     map[blockNumber]int32
-	previousIndexes []int32
-}
-
-func (r *replayIndex) applyTo(block *metadataBlock) {
-	var records []record
-	for index := r.lastIndexes[block.number]; index > 0; index = r.previousIndexes[index-1] {
-		records = append(records, r.records[index-1])
-	}
-	for _, logged := range slices.Backward(records) {
-		logged.fillWords(block.words)
-	}
-}
-
 // recoverState implements rule J3. After an error it can run again.
 func (e *engine) recoverState(superblockData []byte) (err error) {
 	if e.savedSuperblock, err = decodeSuperblock(superblockData, e.unitSize); err != nil {
@@ -203,8 +185,8 @@ func (e *engine) replayRecordsLocked(tail position, records []record) {
 	log.written.Store(head) // Before head, since WriteJournal may run.
 	log.durable.Store(head)
 	log.head.Store(head)
-	replay := &replayIndex{records, make(map[blockNumber]int32, len(records)/4), make([]int32, len(records))}
-	for index, r := range records {
+	replay := newReplayIndex(len(records))
+	for _, r := range records {
 		switch kind, run := r.getKind(), r.getRun(); {
 		case kind == recordAllocate || kind == recordFree:
 			e.markBlocksLocked(run, kind == recordAllocate, head)
@@ -213,7 +195,7 @@ func (e *engine) replayRecordsLocked(tail position, records []record) {
 			r.fillWords(block.words)
 			e.markDirtyLocked(block, head)
 		case kind == recordFill:
-			replay.previousIndexes[index], replay.lastIndexes[run.first] = replay.lastIndexes[run.first], int32(index+1)
+			replay.addRecord(r)
 		}
 	}
 	if len(replay.lastIndexes) > 0 {
