@@ -680,7 +680,7 @@ type RemoveReplicaRequest struct {
 
 // RenameImageRequest renames an image.
 type RenameImageRequest struct {
-	// CompletesImport is set by 'image import-diff' once it has saved its whole stream.
+	// CompletesImport is set by 'image import-diff' once it has saved all of a stream that ends without a snapshot.
 	CompletesImport bool `json:"completes_import,omitempty,omitzero"`
 
 	// Force revokes the attachments of both images instead of being refused.

@@ -2804,7 +2804,7 @@ components:
       description: renames an image.
       properties:
         completes_import:
-          description: is set by 'image import-diff' once it has saved its whole stream.
+          description: is set by 'image import-diff' once it has saved all of a stream that ends without a snapshot.
           type: boolean
           x-go-name: CompletesImport
         force:

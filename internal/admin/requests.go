@@ -76,7 +76,7 @@ type RenameImageRequest struct {
 	Overwrite bool `json:"overwrite"`
 	// Force revokes the attachments of both images instead of being refused.
 	Force bool `json:"force,omitempty"`
-	// CompletesImport is set by 'image import-diff' once it has saved its whole stream.
+	// CompletesImport is set by 'image import-diff' once it has saved all of a stream that ends without a snapshot.
 	CompletesImport bool `json:"completes_import,omitempty"`
 }
 

@@ -201,7 +201,10 @@ func (d diffImport) run(ctx context.Context) error {
 		return fmt.Errorf("snapshot %q already exists, and the stream ends with it", admin.JoinSnapshotName(d.name, toSnapshot))
 	}
 	err = d.runWithClient(ctx, getImportInstance(d.name), func(connection *client.Client) error { return d.updateImage(ctx, connection, snapshots) })
-	d.releaseImage(ctx, err == nil)
+	completesImport := err == nil && toSnapshot == "" && len(snapshots) > 0 // Otherwise its snapshot has completed it.
+	if releaseError := d.releaseImage(ctx, completesImport); releaseError != nil && completesImport {
+		return fmt.Errorf("image %q got all data of the stream, but its readers may be refused until its next write: %w", d.name, releaseError)
+	}
 	return err
 }
 
@@ -319,9 +322,15 @@ func (d diffImport) renameToOwnName(ctx context.Context, completesImport bool) e
 }
 
 // releaseImage has no effect if a guest has opened the image since, and then the guest's host has it.
-func (d diffImport) releaseImage(ctx context.Context, isComplete bool) {
+func (d diffImport) releaseImage(ctx context.Context, completesImport bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	status, _ := admin.GetStatus.Call(ctx, d.client, admin.Empty{})
-	_ = d.renameToOwnName(ctx, isComplete && status.ClusterVersion >= base.ClusterVersion8)
+	if completesImport {
+		status, err := admin.GetStatus.Call(ctx, d.client, admin.Empty{})
+		if err != nil {
+			return err
+		}
+		completesImport = status.ClusterVersion >= base.ClusterVersion8
+	}
+	return d.renameToOwnName(ctx, completesImport)
 }

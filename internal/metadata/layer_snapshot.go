@@ -241,6 +241,7 @@ func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) er
 	}
 	s.setLayerStatus(prepared.Head, LayerLive, 0)
 	image.Layering.Layer, image.Layering.PlainFrom = prepared.Head, prepared.Head
+	image.Image.HasPartialImport = image.Image.HasPartialImport && prepared.Writer == 0 // An import ends with its snapshot.
 	s.files.Set(image.ID, image)
 	return nil
 }
