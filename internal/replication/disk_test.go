@@ -3,6 +3,7 @@ package replication_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -64,6 +65,31 @@ func TestLeaderWithStalledDiskStaysWithoutAnotherQuorum(t *testing.T) {
 	s.runTicks(400)
 	if role := s.stalledReplica.Core().Status().Role; role != replication.RoleLeader {
 		t.Errorf("role is %s, expected a leader, which can still answer reads", role)
+	}
+}
+
+func TestServersWithSlowDisksElectALeader(t *testing.T) {
+	t.Parallel()
+	const syncTicks = int(4 * time.Second / replication.TickInterval)
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed, 3)
+		s.findReplicas(replication.RoleLeader)[0].Kill()
+		s.delaysSyncs = true
+		busyTicks := map[string]int{}
+		for tickCount := 0; len(s.findReplicas(replication.RoleLeader)) == 0; tickCount++ {
+			if tickCount > 15*syncTicks {
+				t.Fatalf("seed %d: no leader after %d ticks", seed, tickCount)
+			}
+			for _, replica := range s.replicas {
+				if s.tick(replica); replica.HasPendingSync() {
+					busyTicks[replica.Name()]++
+				}
+				if replica.HasPendingSync() && busyTicks[replica.Name()]%syncTicks == 0 {
+					replica.SyncDisk()
+				}
+			}
+			s.exchangePackets(4)
+		}
 	}
 }
 

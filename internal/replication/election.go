@@ -21,6 +21,8 @@ const (
 	quorumTimeoutTicks = 48
 	// maxElectionBackoff bounds the factor by which failed elections lengthen the timeout.
 	maxElectionBackoff = 8
+	// maxCampaignTicks bounds the wait that a stalled disk adds.
+	maxCampaignTicks = int(20 * time.Second / TickInterval)
 )
 
 // electionTimer replaces raft's own, by never ticking a raft that does not
@@ -47,7 +49,10 @@ func (c *Core) tickElection() {
 	if c.election.supportTicks--; c.election.supportTicks == 0 {
 		_ = c.raft.ForgetLeader() // Cannot fail.
 	}
-	if c.election.campaignTicks--; c.election.campaignTicks <= 0 {
+	// An election takes the candidate's sync and then a voter's. So the wait pauses during this server's, and grows by as much for the other.
+	if stored, _, _ := c.log.InitialState(); stored.GetTerm() != c.submitted.hardState.GetTerm() || stored.GetVote() != c.submitted.hardState.GetVote() {
+		c.election.campaignTicks = min(c.election.campaignTicks+1, maxCampaignTicks)
+	} else if c.election.campaignTicks--; c.election.campaignTicks <= 0 {
 		c.election.scheduleCampaign(c.config.Random)
 		if self, _ := c.members.find(c.id); self.IsVoter && c.hasReachedVoteFloor() && c.mayLead() {
 			_ = c.raft.Campaign() // Cannot fail.

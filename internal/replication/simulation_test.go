@@ -27,8 +27,9 @@ type simulation struct {
 	network  []replicationtest.Packet
 	isolated map[string]bool
 	backups  map[string]historyBackup // What each server restores on an empty disk.
-	// These two are optional, and apply to exchangePackets.
+	// These are optional, and apply to exchangePackets.
 	stalledReplica *replicationtest.Replica // Its disk completes no write.
+	delaysSyncs    bool                     // The test completes the writes that must be durable.
 	isDropped      func(replicationtest.Packet) bool
 
 	proposalCount  int
@@ -84,7 +85,7 @@ func (s *simulation) runTicks(count int) {
 func (s *simulation) exchangePackets(roundCount int) {
 	for range roundCount {
 		for _, replica := range s.replicas {
-			if replica != s.stalledReplica {
+			if replica != s.stalledReplica && (!s.delaysSyncs || !replica.HasPendingSync()) {
 				replica.SyncDisk()
 			}
 			s.advance(replica)

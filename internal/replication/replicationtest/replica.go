@@ -206,6 +206,11 @@ func (r *Replica) HasDiskWork() bool {
 	return r.process != nil && (len(r.process.pendingWrites) > 0 || r.process.snapshotTask != nil)
 }
 
+// HasPendingSync reports whether a write that waits for SyncDisk must be durable.
+func (r *Replica) HasPendingSync() bool {
+	return r.process != nil && slices.ContainsFunc(r.process.pendingWrites, func(write *replication.Write) bool { return write.MustSync })
+}
+
 // CountPendingWrites returns the number of writes that wait for SyncDisk. The replica must be running.
 func (r *Replica) CountPendingWrites() int { return len(r.process.pendingWrites) }
 
