@@ -136,6 +136,7 @@ var commandTypes = [...]commandType{
 	141: describe[AnnouncePairing]().since(base.ClusterVersion8).with(TraitWakesNobody),
 	142: describe[AnnounceWitnessSet]().since(base.ClusterVersion8).with(TraitWakesNobody),
 	143: describe[CommitWitnessSet]().since(base.ClusterVersion8).with(TraitWakesNobody),
+	144: describe[RecordServerRemoval]().since(base.ClusterVersion8).with(TraitWakesNobody),
 
 	160: describe[StartArchive]().since(base.ClusterVersion7),
 	161: describe[SetArchiveMember]().since(base.ClusterVersion7),

@@ -57,10 +57,11 @@ type counters struct {
 	Healing         Healing     `since:"8"`
 	Stalls          []Stall     `since:"8"`
 	// FirstReportTime is that of the first RecordIO.
-	FirstReportTime Timestamp   `since:"8"`
-	Rebalance       Rebalance   `since:"8"`
-	AdminRequest    uint64      `since:"8"`
-	Witnesses       WitnessSets `since:"8"`
+	FirstReportTime Timestamp       `since:"8"`
+	Rebalance       Rebalance       `since:"8"`
+	AdminRequest    uint64          `since:"8"`
+	Witnesses       WitnessSets     `since:"8"`
+	RemovedServers  []RemovedServer `since:"8"`
 }
 
 // State is the whole metadata of a cluster.

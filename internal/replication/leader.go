@@ -92,22 +92,24 @@ func (l *Leader) ReadIndex(ctx context.Context) error {
 }
 
 // AddMember adds a server as a learner, which becomes a voter once it has
-// caught up. For an existing member it updates the addresses.
-func (l *Leader) AddMember(ctx context.Context, member Member) error {
-	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.AddMember(member, l.withPublishedStatus(complete)) })
+// caught up. For an existing member it updates the addresses. formerAddresses are those of the removed machines with its name.
+func (l *Leader) AddMember(ctx context.Context, member Member, formerAddresses ...string) error {
+	return l.runInTerm(ctx, func(complete func(error)) {
+		l.node.core.AddMember(member, l.withPublishedStatus(complete), formerAddresses...)
+	})
 }
 
-// RemoveMember removes a server, unless the others would have no quorum.
+// RemoveMember removes a server, unless CheckRemoval fails.
 func (l *Leader) RemoveMember(ctx context.Context, name string) error {
-	if err := l.probeRemainingDisks(ctx, name); err != nil {
+	if err := l.CheckRemoval(ctx, name); err != nil {
 		return err
 	}
 	return l.runInTerm(ctx, func(complete func(error)) { l.node.core.RemoveMember(name, l.withPublishedStatus(complete)) })
 }
 
-// probeRemainingDisks returns nil once a quorum of the voters other than name has stored a new entry. A voter whose
+// CheckRemoval returns nil once a quorum of the voters other than name has stored a new entry. A voter whose
 // disk hangs counts as caught up until it has lacked an entry for maxFollowerLagTicks, which also bounds this wait.
-func (l *Leader) probeRemainingDisks(ctx context.Context, name string) error {
+func (l *Leader) CheckRemoval(ctx context.Context, name string) error {
 	if err := l.runInTerm(ctx, l.node.core.proposeUnchangedMembership); err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type memberRecord struct {
 	IsVoter bool `json:"is_voter"`
 	// RecoveryNonce is that of the last RecoveryRequest that a leader admitted.
 	RecoveryNonce uint64 `json:"recovery_nonce,omitempty"`
+	// FormerAddresses are the RaftAddresses of the removed machines with this name, which are neither dialed nor heard. Release 0.4.0 drops them.
+	FormerAddresses []string `json:"former_addresses,omitempty"`
 }
 
 // membership is an immutable list of members, sorted by name. Snapshots and
@@ -59,6 +61,12 @@ func (m membership) find(id MemberID) (memberRecord, bool) {
 		}
 	}
 	return memberRecord{}, false
+}
+
+// isRemovedMachine reports whether member has the name of a present one, and the address of a removed one.
+func (m membership) isRemovedMachine(member Member) bool {
+	record, _ := m.find(member.id())
+	return slices.Contains(record.FormerAddresses, member.RaftAddress)
 }
 
 func (m membership) withoutMember(id MemberID) membership {
@@ -106,7 +114,7 @@ func decodeMembershipChange(entry *pb.Entry) (*pb.ConfChange, membership, error)
 
 // AddMember adds a learner, which the leader promotes once it has caught up.
 // For an existing member it updates the addresses. It calls complete once.
-func (c *Core) AddMember(member Member, complete func(error)) {
+func (c *Core) AddMember(member Member, complete func(error), formerAddresses ...string) {
 	if member.Name == "" || member.RaftAddress == "" {
 		complete(errors.New("a member needs a name and a raft address"))
 		return
@@ -117,6 +125,8 @@ func (c *Core) AddMember(member Member, complete func(error)) {
 		changeType = pb.ConfChangeUpdateNode
 	}
 	record.Member = member
+	formerAddresses = slices.Compact(slices.Sorted(slices.Values(slices.Concat(record.FormerAddresses, formerAddresses))))
+	record.FormerAddresses = slices.DeleteFunc(formerAddresses, func(address string) bool { return address == member.RaftAddress })
 	c.proposeMembership(changeType, member.id(), c.members.withRecord(record), complete)
 }
 
@@ -216,6 +226,7 @@ func (c *Core) applyMembershipChange(entry *pb.Entry) error {
 
 // replaceRemovedPeer follows the addition of member while this process runs. If the configuration that it read at
 // its start describes the removed machine of that name, it must no longer override the replicated addresses.
+// Only a removal before cluster version 8 needs this, since that gives no FormerAddresses.
 func (c *Core) replaceRemovedPeer(member Member) {
 	index := slices.IndexFunc(c.config.Peers, func(peer Member) bool {
 		return peer.Name == member.Name && peer.RaftAddress == c.removedAddresses[member.id()]
@@ -258,7 +269,7 @@ func (c *Core) promoteLearner() {
 func (c *Core) adoptConfiguredAddresses() {
 	for _, member := range c.describeMembers() {
 		for _, configured := range c.config.Peers {
-			if member.IsCaughtUp && configured.Name == member.Name && configured.RaftAddress != member.RaftAddress {
+			if member.IsCaughtUp && configured.Name == member.Name && configured.RaftAddress != member.RaftAddress && !c.members.isRemovedMachine(configured) {
 				c.AddMember(configured, ignoreResult)
 				return
 			}

@@ -367,6 +367,7 @@ func startCoreCall[Result any](ctx context.Context, n *Node, start func(complete
 func (n *Node) publishStatus() {
 	n.status.Store(new(n.core.Status()))
 	n.transport.updatePeers(n.core.ListPeers()...)
+	n.transport.members.Store(new(n.core.members))
 }
 
 // Status returns a view that is at most TickInterval old. The caller must not modify it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -313,6 +314,45 @@ func TestServerIsAddedAgainAtAnotherAddress(t *testing.T) {
 	c.addresses.Store("spare", address)
 	c.retryOnLeader(func(leader *replication.Leader) error { return leader.AddMember(t.Context(), replaced.config.Peers[2]) })
 	c.waitForConvergence(commands)
+}
+
+// The other servers restart on a configuration with the removed machine's address, and so does that machine.
+func TestRemovedMachineIsNeitherDialedNorHeard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	commands := c.commitCommands(3)
+	c.waitForConvergence(commands)
+	removed := c.servers[2]
+	removed.stop()
+	c.retryOnLeader(func(leader *replication.Leader) error { return leader.RemoveMember(t.Context(), removed.config.Name) })
+	spare := &server{config: removed.config}
+	spare.config.DataDirectory, spare.config.RuntimeDirectory, spare.config.Peers = t.TempDir(), t.TempDir(), slices.Clone(removed.config.Peers)
+	spare.config.Peers[2].RaftAddress, c.servers[2] = "spare", spare
+	c.startServers(spare)
+	address, _ := c.addresses.LoadAndDelete(spare.config.Name)
+	c.addresses.Store("spare", address)
+	c.retryOnLeader(func(leader *replication.Leader) error {
+		return leader.AddMember(t.Context(), spare.config.Peers[2], newMember(2).RaftAddress)
+	})
+	c.waitForConvergence(commands)
+
+	refusals := make(chan struct{}, 1)
+	for _, s := range c.servers[:2] {
+		s.stop()
+		s.config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Value.String() == "refusing a server" {
+				select {
+				case refusals <- struct{}{}:
+				default:
+				}
+			}
+			return attribute
+		}}))
+	}
+	c.removeDirectories(removed.config.RuntimeDirectory)
+	c.startServers(c.servers[0], c.servers[1], removed)
+	c.waitForConvergence(c.commitCommands(1))
+	c.waitUntil("the removed machine is refused", func() bool { return len(refusals) > 0 })
 }
 
 // A server may truncate the entries after its stored commit index.

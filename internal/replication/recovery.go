@@ -138,7 +138,8 @@ func (c *Core) listKnownPeers(reportedVoters []Member) []Member {
 	for _, record := range slices.Concat(c.submitted.members, c.members) {
 		members = append(members, record.Member)
 	}
-	return newInitialMembership(slices.Concat(members, reportedVoters, c.config.Peers)).withoutMember(c.id).listVoters()
+	members = slices.DeleteFunc(slices.Concat(members, reportedVoters, c.config.Peers), c.members.isRemovedMachine)
+	return newInitialMembership(members).withoutMember(c.id).listVoters()
 }
 
 func (m membership) listVoters() (voters []Member) {

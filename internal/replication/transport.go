@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/wait"
 )
@@ -43,14 +45,16 @@ type messageReceiver interface {
 // transport exchanges messages with other servers over mutual TLS. Each
 // direction has its own connection, and so has each snapshot.
 type transport struct {
-	config     Config
-	self       Member
-	diskID     base.DiskID
-	snapshots  snapshotStore
-	receiver   messageReceiver
-	goroutines sync.WaitGroup
-	warnings   atomic.Pointer[[]string]
-	heartbeats atomic.Pointer[heartbeatBatch] // Nil unless this server leads.
+	config            Config
+	self              Member
+	diskID            base.DiskID
+	snapshots         snapshotStore
+	receiver          messageReceiver
+	goroutines        sync.WaitGroup
+	warnings          atomic.Pointer[[]string]
+	heartbeats        atomic.Pointer[heartbeatBatch] // Nil unless this server leads.
+	members           atomic.Pointer[membership]     // The applied one, or nil at first.
+	refusalLogLimiter rate.Sometimes
 
 	mutex sync.Mutex
 	peers map[MemberID]*peer
@@ -75,7 +79,10 @@ func newTransport(config Config, self Member, diskID base.DiskID, snapshots snap
 	if config.DialForSnapshot == nil {
 		config.DialForSnapshot = config.Dial
 	}
-	return &transport{config: config, self: self, diskID: diskID, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{}}
+	return &transport{
+		config: config, self: self, diskID: diskID, snapshots: snapshots, receiver: receiver, peers: map[MemberID]*peer{},
+		refusalLogLimiter: rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 func (t *transport) updatePeers(members ...Member) {

@@ -61,6 +61,10 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 	t.goroutines.Go(func() { writeKeepalives(ctx, connection) })
 
 	sender := Member{Name: pki.GetPeerIdentity(new(connection.ConnectionState())).Name, RaftAddress: greeting.RaftAddress}
+	if err := t.checkSender(sender); err != nil {
+		t.refusalLogLimiter.Do(func() { t.config.Logger.Warn("refusing a server", "server", sender.Name, "error", err) })
+		return err
+	}
 	reader := bufio.NewReaderSize(connection, connectionBufferSize)
 	if greeting.SnapshotSize == 0 {
 		return t.receiveMessages(reader, sender, greeting, number)
@@ -72,6 +76,14 @@ func (t *transport) serveConnection(ctx context.Context, socket net.Conn, number
 	}
 	_, err = connection.Write([]byte{snapshotStoredByte})
 	return err
+}
+
+// checkSender refuses a removed machine, whose certificate has the name of its successor.
+func (t *transport) checkSender(sender Member) error {
+	if members := t.members.Load(); members != nil && members.isRemovedMachine(sender) {
+		return fmt.Errorf("the machine at %s was removed; stop it, or run 'fencefs server add %s' if that server has moved there", sender.RaftAddress, sender.Name)
+	}
+	return nil
 }
 
 func writeKeepalives(ctx context.Context, connection net.Conn) {
@@ -89,6 +101,9 @@ func (t *transport) receiveMessages(reader io.Reader, sender Member, greeting he
 	for {
 		previousWarnings := greeting.Warnings
 		message, err := readMessage(reader, &greeting, senderID, recipientID)
+		if refusal := t.checkSender(sender); refusal != nil { // It has stayed connected since its removal.
+			return refusal
+		}
 		if !slices.Equal(greeting.Warnings, previousWarnings) {
 			t.mutex.Lock()
 			source.greeting.Warnings = greeting.Warnings

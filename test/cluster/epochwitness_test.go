@@ -151,6 +151,27 @@ func (c *Cluster) removeReplicaBesideRevert(isRemovalLost bool) {
 	c.RestoreServers(c.Servers[0])
 }
 
+func TestRefusedServerRemovalLeavesThePairsVerified(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		primary, _ := c.findRoles(c.Units[0])
+		_, restarted, silent := c.findServerRoles()
+		silent.Kill()
+		restarted.Kill()
+		time.Sleep(5 * time.Second) // The leader steps down.
+		primary.Kill()
+		restarted.Start()
+		time.Sleep(5 * time.Second)
+		if _, err := CallAdmin(c, admin.RemoveServer, admin.NameRequest{Name: restarted.Name}); err == nil || !strings.Contains(err.Error(), "no quorum") {
+			c.Fail("the removal gives %v, expected a refusal", err)
+		}
+		silent.Start()
+		guest.requireSaveWithin(5 * time.Second)
+		primary.Start()
+	})
+}
+
 // Only the operator can give up the writes that the silent primary may have saved alone.
 func TestForcedRemovalEndsTheWaitForWitnesses(t *testing.T) {
 	MarkParallel(t)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -34,8 +35,8 @@ func (l leader) addServer(ctx context.Context, peer config.Peer) error {
 	if err != nil {
 		return err
 	}
-	err = log.AddMember(ctx, replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress})
-	if err != nil {
+	member := replication.Member{Name: peer.Name, RaftAddress: peer.RaftAddress, NFSAddress: peer.NFSAddress, AdminAddress: peer.AdminAddress}
+	if err = log.AddMember(ctx, member, l.state.ListRemovedAddresses(peer.Name)...); err != nil {
 		return err
 	}
 	wait.Sleep(ctx, companion.ServerListLifetime+2*companion.HeartbeatInterval) // The hosts' former lists may name only servers that are removed next.
@@ -44,14 +45,22 @@ func (l leader) addServer(ctx context.Context, peer config.Peer) error {
 }
 
 func (l leader) removeServer(ctx context.Context, request admin.NameRequest) error {
-	if !slices.ContainsFunc(l.raft.Status().Members, func(member replication.MemberStatus) bool { return member.Name == request.Name }) {
+	members := l.raft.Status().Members
+	index := slices.IndexFunc(members, func(member replication.MemberStatus) bool { return member.Name == request.Name })
+	if index < 0 {
 		return admin.NewNotFoundError("server", request.Name)
 	}
 	log, err := l.raft.WaitForLeadership(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = log.CheckRemoval(ctx, request.Name) // A refusal must precede the changes below.
 	}
-	if err := l.Units.PrepareServerRemoval(ctx); err != nil {
+	if err == nil {
+		err = l.Units.PrepareServerRemoval(ctx)
+	}
+	if command := (metadata.RecordServerRemoval{Server: metadata.RemovedServer{Name: request.Name, RaftAddress: members[index].RaftAddress}}); err == nil && l.state.CheckEnabled(command) == nil {
+		err = propose(l, command)
+	}
+	if err != nil {
 		return err
 	}
 	return log.RemoveMember(ctx, request.Name)
