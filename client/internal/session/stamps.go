@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/scsi"
+	"github.com/fencefs/fencefs/internal/wait"
 )
 
 const (
@@ -20,10 +22,10 @@ const (
 
 // startStamping makes the flushes of session, which leads to a third-party unit, issue receipts (safety rule 13).
 func (x *nexus) startStamping(session *initiator.Session) error {
-	offset, last, err := x.fetchStampSlot()
+	offset, last, err := x.fetchStampSlot(x.id)
 	switch {
 	case errors.Is(err, companion.ERR_UNSUPPORTED):
-		go x.closeOnceStampsBegin(session)
+		go closeOnceStampsBegin(x.epoch.Lifetime, session, x.id, x.fetchStampSlot)
 		return nil
 	case errors.Is(err, companion.ERR_NO_SPACE):
 		return fmt.Errorf("%w: it has no free block for the stamps of this client", errUnusableUnit)
@@ -40,21 +42,33 @@ func (x *nexus) startStamping(session *initiator.Session) error {
 	return nil
 }
 
-func (x *nexus) fetchStampSlot() (base.DeviceOffset, base.FlushReceipt, error) {
+func (x *nexus) fetchStampSlot(unit base.UnitID) (base.DeviceOffset, base.FlushReceipt, error) {
 	e := x.epoch
-	return e.Server.Companion.GetStampSlot(e.Lifetime, e.Server.ClientID, e.Key, x.id, x.unit.receipts.GetReceipt())
+	return e.Server.Companion.GetStampSlot(e.Lifetime, e.Server.ClientID, e.Key, unit, x.unit.receipts.GetReceipt())
 }
 
-// closeOnceStampsBegin ends session, which has no stamps, when its successor can have them.
-func (x *nexus) closeOnceStampsBegin(session *initiator.Session) {
-	for {
+// unstampedSession is the part of initiator.Session that closeOnceStampsBegin uses.
+type unstampedSession interface {
+	Done() <-chan struct{}
+	Close()
+}
+
+// closeOnceStampsBegin ends session, which leads to unit and has no stamps, when its successor can have them.
+// The leader takes a key with a slot for one that stamps, even if the reply is lost, so the request for the slot follows the close.
+func closeOnceStampsBegin(ctx context.Context, session unstampedSession, unit base.UnitID, fetchSlot func(base.UnitID) (base.DeviceOffset, base.FlushReceipt, error)) {
+	for isAvailable := false; !isAvailable; {
 		select {
 		case <-session.Done():
 			return
 		case <-time.After(stampSlotPollInterval):
 		}
-		if _, _, err := x.fetchStampSlot(); err == nil || errors.Is(err, companion.ERR_NO_SPACE) {
-			session.Close()
+		_, _, err := fetchSlot(companion.NoStampUnit)
+		isAvailable = err == nil
+	}
+	session.Close()
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, stampSlotPollInterval) { // An idle client would not log in again.
+		if _, _, err := fetchSlot(unit); err == nil || errors.Is(err, companion.ERR_NO_SPACE) {
+			return
 		}
 	}
 }

@@ -20,6 +20,9 @@ func (c Client) RecordReceipts(ctx context.Context, client base.ClientID, endedK
 	return err
 }
 
+// NoStampUnit makes GetStampSlot assign nothing, and only report whether the upgrade has ended.
+const NoStampUnit base.UnitID = 0
+
 // GetStampSlot returns the block in which key stamps its flushes of a third-party unit, and a receipt from which to continue.
 // latest is the client's own. It fails with ERR_UNSUPPORTED until the cluster's upgrade has ended.
 func (c Client) GetStampSlot(ctx context.Context, client base.ClientID, key base.Key, unit base.UnitID, latest base.FlushReceipt) (base.DeviceOffset, base.FlushReceipt, error) {

@@ -24,6 +24,11 @@ func (s *service) CompanionV1GetStampSlot(_ context.Context, arguments *companio
 		if err := c.checkKey(arguments.Key); err != nil {
 			return err
 		}
+		if !c.Units.HasStampSlots() {
+			return companion.ERR_UNSUPPORTED
+		} else if base.UnitID(witness.Unit) == companion.NoStampUnit {
+			return nil
+		}
 		offset, logged, err := c.Units.AssignStampSlot(c.client, base.UnitID(witness.Unit), decodeWitness(witness))
 		if errors.Is(err, units.ErrNoStampSlots) {
 			return companion.ERR_UNSUPPORTED

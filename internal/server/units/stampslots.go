@@ -55,6 +55,11 @@ func listReservedBlocks(unit metadata.Unit) (blocks []uint32) {
 	return blocks
 }
 
+// HasStampSlots reports whether the upgrade of ErrNoStampSlots has ended.
+func (m *Manager) HasStampSlots() bool {
+	return m.leader.GetClusterVersion() >= base.ClusterVersion8 && m.leader.GetArchive().Phase == metadata.ArchiveActive
+}
+
 // AssignStampSlot follows each login of client to a third-party unit, of which it has receipt. It returns the offset of its
 // slot, and that slot's signature and logged counter. A target can be reverted without a restart, so it checks receipt first.
 func (m *Manager) AssignStampSlot(client metadata.Client, id base.UnitID, receipt base.FlushReceipt) (offset base.DeviceOffset, logged base.FlushReceipt, err error) {
@@ -63,7 +68,7 @@ func (m *Manager) AssignStampSlot(client metadata.Client, id base.UnitID, receip
 	switch {
 	case err != nil:
 		return 0, logged, err
-	case !unit.ThirdParty || m.leader.GetClusterVersion() < base.ClusterVersion8 || m.leader.GetArchive().Phase != metadata.ArchiveActive:
+	case !unit.ThirdParty || !m.HasStampSlots():
 		return 0, logged, ErrNoStampSlots
 	case !found || unit.Target.HasRestarted:
 		return 0, logged, metadata.ErrUnitUnavailable
