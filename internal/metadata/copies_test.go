@@ -51,6 +51,18 @@ func TestRelocationWaitsForADestinationWithAsManyCurrentCopies(t *testing.T) {
 	moveBlock(2)
 }
 
+func TestEachBatchOfALayeredRelocationChecksItsDestination(t *testing.T) {
+	f, _, _ := newPairFixture(t, 2)
+	image := f.createImageOn("image", 1)
+	f.createSnapshot(image, "first")
+	batch := BeginRelocation{File: image, Destination: 2, MaxBytes: base.BlockSize, CopiesLayers: true}
+	mustApply(f, batch)
+	mustApply(f, EndRelocation{image, true})
+	f.finishTransfers()
+	f.setRedundancy(2, false)
+	requireError(f, batch, ErrUnitUnavailable)
+}
+
 func TestDegradedUnitIsDrainedToAnother(t *testing.T) {
 	f, _, file := newPairFixture(t, 2)
 	f.setRedundancy(1, false)

@@ -112,7 +112,8 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 		isStale = l.findStaleFiles(newLayerTable(id, rows))
 	}
 	l.staleRows[id] = slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return !isStale[row.File] })
-	t := newLayerTable(id, slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return isStale[row.File] }))
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row base.LayerRow) bool { return isStale[row.File] })
+	t := newLayerTable(id, rows)
 	t.isOld = unit.IsOld
 	l.tables = append(l.tables, t)
 	for _, row := range t.byHandle {
@@ -123,9 +124,6 @@ func (l *layerRestore) compareTable(id base.UnitID, unit ArchivedUnit) {
 		}
 	}
 	for _, mismatch := range l.CompareLayerTable(id, rows) {
-		if isStale[mismatch.File] {
-			continue
-		}
 		l.addFile(mismatch.File)
 		if parent := l.GetLayer(t.getParent(t.byLayer[mismatch.Layer])); parent.Status == LayerRemoving { // It gets a further child.
 			l.addFile(parent.File)

@@ -12,10 +12,15 @@ import (
 
 // findStaleFiles returns the files of which the old table t has only such rows.
 func (l *layerRestore) findStaleFiles(t layerTable) map[base.FileID]bool {
-	isStale := map[base.FileID]bool{}
+	isStale, isFlattened := map[base.FileID]bool{}, map[base.FileID]bool{}
+	for _, row := range t.byLayer {
+		if parentFile := t.byHandle[row.Parent].File; parentFile != 0 && parentFile != row.File {
+			isFlattened[row.File] = l.isFlattenedOnUnit(row.File, t.unit)
+		}
+	}
 	for id, row := range t.byLayer {
 		wasStale, isChecked := isStale[row.File]
-		isStale[row.File] = id <= l.lastKnownLayer && (wasStale || !isChecked && l.hasLeftUnit(row.File, t.unit))
+		isStale[row.File] = id <= l.lastKnownLayer && (wasStale || !isChecked && (isFlattened[row.File] || l.hasLeftUnit(row.File, t.unit)))
 	}
 	for hasChanged := true; hasChanged; { // A row that stays needs its ancestors.
 		hasChanged = false
@@ -52,6 +57,15 @@ func (l *layerRestore) detachReturnedClones(t layerTable) {
 			l.dropFileHandles(member, t.unit)
 		}
 	}
+}
+
+// isFlattenedOnUnit reports whether a former clone descends from no other file, and has no layer beyond unit. Its old rows would bring back
+// those of its template. Without them it has no layer left, and reads its extents there as a plain image.
+func (s *State) isFlattenedOnUnit(id base.FileID, unit base.UnitID) bool {
+	file, isFound := s.files.Get(id)
+	return isFound && !file.IsClone() && !slices.ContainsFunc(s.ListLayers(id), func(layer Layer) bool {
+		return layer.Parent != 0 && s.GetLayer(layer.Parent).File != id || !slices.Equal(layer.ListUnits(), []base.UnitID{unit})
+	})
 }
 
 // hasLeftUnit reports whether a file has neither storage nor a handle on unit. A clone has the handles of its template.
