@@ -20,6 +20,8 @@ type ArchivedUnit struct {
 	// LayerRows is its whole layer table. If AreLayersUnknown, that is unreadable, and the state's layers on it stay.
 	LayerRows        []base.LayerRow
 	AreLayersUnknown bool
+	// LaterArchive is that of the unit in the archive that ArchiveRestoreInput.ReleasesAreas discards.
+	LaterArchive UnitArchive
 }
 
 // ArchiveRestoreInput describes the units and the new history.
@@ -70,6 +72,9 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 		}
 	}
 	storage.unmapStorage(func(id base.UnitID) bool { return !slices.Contains(absentIDs, id) })
+	for _, unit := range s.units.Values() {
+		s.keepLaterAreas(unit, input.Units[unit.ID].LaterArchive)
+	}
 	s.advanceFileIDs(input.Term)
 	layers, err := storage.restoreLayers(input)
 	report := storage.listLosses()
@@ -84,4 +89,18 @@ func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport,
 	s.advanceIdentifiers(input.HighestKey)
 	report.MediatedHosts = s.blockInitiators()
 	return report, err
+}
+
+// keepLaterAreas reserves the areas of a discarded archive, unless a file may have some of their blocks. That archive
+// then stays readable until its successor is, and no zeroing makes it outdated (safety rule 16).
+func (s *State) keepLaterAreas(unit Unit, later UnitArchive) {
+	ranges := slices.Concat(later.Areas[:]...)
+	if len(ranges) == 0 || slices.ContainsFunc(ranges, func(r base.DeviceRange) bool { return len(s.free.Dirty.ListGaps(unit.ID, r)) > 0 }) {
+		return
+	}
+	for _, r := range ranges {
+		s.free.Dirty.Remove(unit.ID, r)
+	}
+	unit.Archive.Areas, unit.Archive.IsMember = later.Areas, later.IsMember
+	s.units.Set(unit.ID, unit)
 }

@@ -43,7 +43,9 @@ type Node struct {
 	isClaimed bool
 	// hasReplacedDisk makes the operator acknowledge the warning about an empty disk.
 	hasReplacedDisk bool
-	landings        []history.Landing // Of the unit processes that have ended.
+	// restoreNotes are those of its latest restore.
+	restoreNotes []string
+	landings     []history.Landing // Of the unit processes that have ended.
 	// The disk's faults outlast a process.
 	slowDiskPercent int
 	slowDiskLatency time.Duration

@@ -83,6 +83,7 @@ func (n *Node) RunRestoreOf(backup io.Reader, options restore.Options) error {
 		settings := config.NewServer()
 		result <- p.runDaemon(pki.RoleServer, &settings, &settings.Node, func(node *daemon.Node) error {
 			plan, err := server.Restore(p.Context, settings, node, backup, options)
+			n.restoreNotes = plan.Notes
 			n.cluster.LogEvent("restore on %v with %+v: notes %q, error: %v", n, options, plan.Notes, err)
 			return err
 		})

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -150,10 +149,11 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		if uncertainty != "" && !hasAdvanced { // Otherwise the plan is made again.
 			p.addRisk(&plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("blocks of unit %s may hold another image's data: %s", r.Name, uncertainty)})
 		}
+		later, _ := p.findLaterUnit(r)
 		plan.KeptUnits[r.Unit] = control.RestorePoint{}
 		input.Units[r.ID] = metadata.ArchivedUnit{
 			Replicas: r.Replicas, Mirror: r.Mirror, Zeroing: r.stamp, IsOld: r.isOld, ForeignRanges: foreignRanges,
-			LayerRows: r.layerRows, AreLayersUnknown: r.layerFailure != nil, Witnesses: p.findWitnesses(r),
+			LayerRows: r.layerRows, AreLayersUnknown: r.layerFailure != nil, Witnesses: p.findWitnesses(r), LaterArchive: later.Archive,
 		}
 		p.assessUnit(&plan, r)
 	}
@@ -249,20 +249,26 @@ func (p *archivePlanner) findForeignRanges(r unitReading) (ranges []base.DeviceR
 	if !p.isRewind || r.stamp.StartedIndex > p.found.state.GetArchive().Position.Index {
 		return nil, uncertainty
 	}
-	for _, later := range p.found.state.ListUnits() {
-		if !bytes.Equal(later.Designator, r.Designator) || later.Incarnation != r.Incarnation {
-			continue
-		}
-		ranges, isComplete := p.found.state.ListZeroedSince(later.ID, index)
-		if r.stamp.StartedIndex > later.Archive.Zeroing.CompletedIndex { // A batch was running.
-			ranges = append(ranges, p.found.state.ListDirtyRanges(later.ID, -1, later.Size)...)
-		}
-		if isComplete && r.stamp.CompletedIndex >= later.Archive.Zeroing.CompletedIndex {
-			return ranges, ""
-		}
-		return ranges, "the archive no longer lists all its zeroings since the backup"
+	later, isFound := p.findLaterUnit(r)
+	if !isFound {
+		return nil, uncertainty
 	}
-	return nil, uncertainty
+	ranges, isComplete := p.found.state.ListZeroedSince(later.ID, index)
+	if r.stamp.StartedIndex > later.Archive.Zeroing.CompletedIndex { // A batch was running.
+		ranges = append(ranges, p.found.state.ListDirtyRanges(later.ID, -1, later.Size)...)
+	}
+	if isComplete && r.stamp.CompletedIndex >= later.Archive.Zeroing.CompletedIndex {
+		return ranges, ""
+	}
+	return ranges, "the archive no longer lists all its zeroings since the backup"
+}
+
+// findLaterUnit returns the record of r in the archive that a rewind discards.
+func (p *archivePlanner) findLaterUnit(r unitReading) (metadata.Unit, bool) {
+	if !p.isRewind {
+		return metadata.Unit{}, false
+	}
+	return findUnit(p.found.state.ListUnits(), survey.Disk{Spec: r.UnitSpec})
 }
 
 // addRisk adds risk, unless the unit has neither data nor an archive.
@@ -287,7 +293,7 @@ func (p *archivePlanner) assessUnit(plan *survey.Plan, r unitReading) {
 		p.addRisk(plan, r, survey.Risk{Kind: survey.RiskOther, Cause: fmt.Sprintf("unit %s may have writes in layers that the metadata lacks: %v", r.Name, r.layerFailure)})
 	}
 	plan.Risks = append(plan.Risks, p.ListReassignmentRisks(r.Unit, p.Base.ListUnitPaths(r.ID))...)
-	if r.isOld {
+	if r.isOld || r.Found.MayBeOld { // The archive can lack the last flush counters, and no host is asked about this disk.
 		plan.Notes = append(plan.Notes, fmt.Sprintf("Unit %s continues from an old disk. Images %q may lack writes.", r.Name, p.Base.ListUnitPaths(r.ID)))
 	}
 	plan.Notes = append(plan.Notes, r.DescribeReplicaChoice()...)

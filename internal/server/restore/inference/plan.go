@@ -244,7 +244,7 @@ func (p *planner) assessRisks() {
 				p.Risks = append(p.Risks, risk)
 			}
 		}
-		if unit.Found.IsOld {
+		if unit.Found.IsOld || unit.Found.MayBeOld {
 			const format = "Unit %s continues from an old disk. Images %q may lack writes, and their newer extents may hold another image's data."
 			p.Notes = append(p.Notes, fmt.Sprintf(format, unit.Name, p.State.ListUnitPaths(id)))
 		}
