@@ -10,16 +10,16 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## Losses without an attempt
 
-A revert that loses a replica's removal, and an old disk from before a change of `cluster.secret`, have had no attempt at a fix.
-The fault model's entries on a request that outlives its source, on 0.3.0's shared writes and saves, on a ring sector with two blocks, and on a restore that finds only removed units may have remedies. None was attempted.
+The fault model's entries on a request that outlives its source and on a ring sector with two blocks may have remedies. Neither was attempted.
+
+A running host could expose a restore that has found only removed units, by its receipt of a unit that the metadata lacks. The leader could then stop as it does for old metadata. That is not built, for two reasons.
+The receipt's key depends on the unit's designator, which the host does not send, so any host could stop the cluster. And an exact restore can lack a unit too, since `unit add` succeeds without an archive, so the stop needs an override.
 
 ## Suspected bugs
 
 Model testers saw or read these, and had no time to script them.
 
-- With `--old-replica`, two random restores did not recognize the disk as old, and named no image. Servers that were lost within 2 s of a restore with `--discard-later-changes` left no readable archive, twice.
-- A layered relocation checks for a degraded destination only at its start.
-- A third-party rollback may hide the writes of the second before a key has its stamp slot. A failed `LogInAhead` is repeated only by a request.
+- A failed `LogInAhead` is repeated only by a request.
 - In one rolling upgrade, an image with 4 KiB extents on a host without direct I/O took 40 s to recover from a unit's kill. It may have been only a backlog.
 - `image diff` of 0.4.0 hung at cluster version 8, instead of failing.
 - Once in 96 faults, a guest that started 4 ms after its predecessor was killed got a read-only disk. The logs suggest that the predecessor had not exited.

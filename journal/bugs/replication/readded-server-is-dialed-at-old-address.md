@@ -13,4 +13,4 @@ An entry that is replayed at the start changes nothing, since the configuration 
 
 **Cost.** None.
 
-**Remaining.** A server that learns of the change from a snapshot, or restarts on its old `config.toml`, dials the old address until it restarts on the new file.
+**Remaining.** A server that learns of the change from a snapshot, or restarts on its old `config.toml`, dials the old address until it restarts on the new file. Cluster version 8 [ends that](removed-machine-disrupts-readded-server.md).

@@ -1,4 +1,4 @@
-# A removed machine speaks as the server that was added under its name (open)
+# A removed machine spoke as the server that was added under its name
 
 Found by a model tester of [the fix for that addition](readded-server-is-dialed-at-old-address.md). Release 0.3.0~pre4 readmitted the machine instead.
 
@@ -7,8 +7,11 @@ If a peer also ran on its old configuration, it readmitted the removed machine a
 
 **Cause.** By the code, `answerRecoveryRequest` knows a sender only by its name. It commits the removed machine's nonce and answers the spare, so the request repeats.
 
-**Not attempted.** The fix changes the admission of a server with a lost disk, and there was no time to test that against reverts and renumbering.
+**Fix.** From cluster version 8 the metadata records the Raft address of each removed server. `server add` of that name copies those addresses into the membership, and no server dials one or accepts a machine that announces one.
+That also covers a peer with an old `config.toml`, or one that learns of the change from a snapshot.
 
-**Left to try.** Put the sender's own address into its recovery request, and ignore one whose address is not the one that the leader dials.
+Refusing a removed name would be shorter, but ends the replacement of a dead server under its name. Comparing each sender's address with the dialed one would break a renumbering, and peers behind a translation of addresses.
 
-**Test.** The script, as an expected failure.
+**Cost.** One commit per removal. To move a server back to a removed address, run `server add` again.
+
+**Test.** `TestRemovedMachineIsNeitherDialedNorHeard`, and the script `removed_machine_disrupts_readded_server`.

@@ -1,4 +1,4 @@
-# A restore with `--old-replica` names no image (open)
+# A restore with `--old-replica` named no image
 
 Found by a model tester.
 
@@ -6,4 +6,8 @@ Found by a model tester.
 
 **Cause.** `acceptOldDisks` marks a disk as old only with evidence, and only then are its images named. The flag alone makes `FindWitnesses` drop the hosts, which have that evidence.
 
-**Test.** The script `old_replica_restore_names_no_image`.
+**Fix.** The restore names the images of every disk that it uses and that `--old-replica` lists.
+
+**Cost.** None.
+
+**Test.** `TestRestoreNamesTheImagesOfADiskThatIsDeclaredOld`, and the script `old_replica_restore_names_no_image`.

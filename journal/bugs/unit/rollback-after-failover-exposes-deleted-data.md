@@ -1,4 +1,4 @@
-# A rollback just after a pair has shrunk exposes a deleted image's data (open)
+# A rollback just after a pair has shrunk exposed a deleted image's data
 
 Found by a model tester. Release 0.4.0 has it too.
 
@@ -7,4 +7,6 @@ The primary rebooted on a disk from before the deletion. A new image then read t
 
 **Cause.** As for [a write through the server](rollback-after-failover-loses-mediated-write.md), neither the zeroing nor the change of the in-sync set logs the flush counter.
 
-**Test.** `test/reproductions/testdata/rollback_after_failover_exposes_deleted_data.py`.
+**Fix and cost.** Those of that bug, since a zeroing is a write of the leader too.
+
+**Test.** The script `rollback_after_failover_exposes_deleted_data`.
