@@ -4,7 +4,7 @@
 1. The guest is paused. Both processes are killed, and the agent is started.
 2. The guest resumes and writes. The agent is restarted again, and the guest writes.
 
-Expected: both writes complete. --control kills only the agent. With --twice, step 2 kills both processes too.
+Expected: both writes complete. --control kills only the agent. With --twice, step 2 kills both processes too. --maxmem allows memory hot-plug.
 """
 import glob
 import os
@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from guests import IS_CONTROL, GuestCluster, Machine, format_vhost_disk, run_main
+from guests import IS_CONTROL, MEMORY_SIZE, GuestCluster, Machine, format_vhost_disk, run_main
 
 
 def list_keeper_ids(process_id):
@@ -31,7 +31,8 @@ def is_reproduced():
     with GuestCluster("--units=1", "--hosts=1", "--unit-size=1GiB") as cluster:
         for image in ("disk", "other"):
             cluster.run_command("image", "create", image, "--size=64MiB")
-        guest = Machine(cluster, format_vhost_disk(cluster.attach_image("host0", "disk")))
+        memory_arguments = ["-m", f"{MEMORY_SIZE},slots=1,maxmem=1G"] if "--maxmem" in sys.argv else []
+        guest = Machine(cluster, [*memory_arguments, *format_vhost_disk(cluster.attach_image("host0", "disk"))])
         write_script = "dd if=/dev/urandom of=/dev/vda bs=4k count=1 oflag=direct conv=fsync"
         guest.run_script(write_script)
         guest.execute_command("stop")

@@ -5,18 +5,22 @@ Steps: "former" fills most of unit0, and that disk is copied. "former" is delete
 They are then destroyed, the copy is put back, and the restore runs with --old-replica and --accept-data-loss.
 Expected: "vm" reads zeros where the copy has the data of "former", and "kept", which precedes the copy, is intact.
 
---control keeps the secret.
+--control keeps the secret. With --upgrade, the copy precedes an upgrade from 0.4.0, whose binary --release=PATH names.
 """
 import os
 import signal
 import subprocess
+import sys
 
 import nbd
 from deployment import Deployment
-from cluster import MIB, read_with_timeout, wait_until
+import cluster as cluster_module
+from cluster import BINARY, MIB, read_with_timeout, wait_until
+from earlier_release import find_release, restart_with_binary
 from load import run_main
 
 IMAGE_MIB = 40
+HAS_UPGRADE = "--upgrade" in sys.argv
 
 
 def fill_image(cluster: Deployment, name: str, size_mib: int, value: bytes) -> None:
@@ -25,7 +29,7 @@ def fill_image(cluster: Deployment, name: str, size_mib: int, value: bytes) -> N
     for index in range(size_mib):
         handle.pwrite(value * MIB, index * MIB, nbd.CMD_FLAG_FUA)
     handle.shutdown()
-    assert wait_until(lambda: cluster.try_command("image", "relocate", name, "--to=unit0")[0] == 0, 120)
+    assert wait_until(lambda: cluster.try_command("image", "relocate", name, "--to=unit0", binary=cluster.binary)[0] == 0, 120)
 
 
 def replace_secret(cluster: Deployment) -> None:
@@ -50,13 +54,19 @@ def read_values(cluster: Deployment, name: str, size_mib: int) -> set[int]:
 
 
 def is_reproduced(is_control: bool) -> bool:
-    with Deployment(replica_counts=(1, 1), server_count=1, unit_size="64MiB") as cluster:
+    cluster_module.BINARY = find_release("d11f8d10") if HAS_UPGRADE else BINARY
+    with Deployment(replica_counts=(1, 1), server_count=1, unit_size="64MiB", binary=cluster_module.BINARY) as cluster:
         fill_image(cluster, "kept", 4, b"K")
         fill_image(cluster, "former", IMAGE_MIB, b"F")
         data_directory = cluster.nodes["unit0a"]["data_directory"]
         cluster.stop_node("unit0a", signal.SIGTERM)
         subprocess.run(["cp", "-a", data_directory, data_directory + ".old"], check=True)
-        cluster.start_node("unit0a")
+        if HAS_UPGRADE:
+            cluster_module.BINARY = cluster.binary = BINARY
+            restart_with_binary(cluster, BINARY)
+            assert cluster.wait_for_health() and wait_until(lambda: cluster.query_json("status")["cluster_version"] >= 8, 60)
+        else:
+            cluster.start_node("unit0a")
         assert cluster.wait_for_health()
         cluster.run_command("image", "delete", "former", "--force")
         fill_image(cluster, "vm", IMAGE_MIB, b"V")
