@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// Beyond maxClientCallCount calls of all inodes, only an inode without a call fetches or changes extents. The reply to a
 	// logged grant can wait for a silent unit in its slot, and the files of other units need the remaining slots.
 	maxClientCallCount = 256
+	// maxExcessCallCount bounds those further calls for each set of units, so that several silent units leave slots too.
+	maxExcessCallCount = 32
 	// serverRetryDelay precedes the repetition of a call that runs outside a step.
 	serverRetryDelay = 20 * time.Millisecond
 )
@@ -88,6 +91,7 @@ func (s *callSet) markStale(fileRange base.FileRange) {
 func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isStarted bool) {
 	if n.mayStartCall(c) {
 		request.call, request.ownsCall = c, true
+		n.limitExcessCall(c)
 		n.addCall(c)
 		go n.runCall(c, n.epoch, n.calls.delay)
 	}
@@ -96,11 +100,26 @@ func (n *inode) blockOnCall(request *Request, c *call) (prerequisite step, isSta
 
 // mayStartCall is false only while the inode has another call, whose result makes the blocked requests try again.
 func (n *inode) mayStartCall(c *call) bool {
+	return len(n.calls.pending) == 0 || len(n.calls.pending) < maxCallCount && !n.isExcessCall(c)
+}
+
+func (n *inode) isExcessCall(c *call) bool {
 	concernsExtents := !c.expected.IsEmpty() || !c.mutated.IsEmpty() // A login may need no server.
-	if len(n.calls.pending) > 0 && concernsExtents && n.client.runningCallCount.Load() >= maxClientCallCount {
-		return false
+	return concernsExtents && n.client.runningCallCount.Load() >= maxClientCallCount
+}
+
+// limitExcessCall makes c wait, without a slot, while the files with the same units have maxExcessCallCount such calls.
+func (n *inode) limitExcessCall(c *call) {
+	if !n.isExcessCall(c) || len(n.expectedUnits) == 0 {
+		return
 	}
-	return len(n.calls.pending) < maxCallCount
+	stored, _ := n.client.excessCallsByUnits.LoadOrStore(fmt.Sprint(n.expectedUnits), make(chan struct{}, maxExcessCallCount))
+	running, run := stored.(chan struct{}), c.run
+	c.run = func() error {
+		running <- struct{}{}
+		defer func() { <-running }()
+		return run()
+	}
 }
 
 // blockOnAttempt is blockOnCall for work that a step repeats unless it succeeds. apply gets any result that is not transient.

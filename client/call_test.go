@@ -1,9 +1,12 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/fencefs/fencefs/client/internal/session"
+	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
@@ -14,4 +17,30 @@ func TestReadsWaitForAPendingRecallInsteadOfACall(t *testing.T) {
 			t.Errorf("a read at the %s has queued for a call ahead of the recall", name)
 		}
 	}
+}
+
+func TestExcessCallsAreLimitedForEachSetOfUnits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, reply := &Client{}, make(chan struct{})
+		c.runningCallCount.Store(maxClientCallCount)
+		var sentCount atomic.Int32
+		startCalls := func(count, expectedSentCount int32, units ...base.UnitID) {
+			for range count {
+				fetch := &call{expected: base.WholeFile(), run: func() error {
+					sentCount.Add(1)
+					<-reply
+					return nil
+				}}
+				(&inode{client: c, expectedUnits: units}).limitExcessCall(fetch)
+				go func() { _ = fetch.run() }()
+			}
+			if synctest.Wait(); sentCount.Load() != expectedSentCount {
+				t.Errorf("%d calls have been sent after those for units %v, expected %d", sentCount.Load(), units, expectedSentCount)
+			}
+		}
+		startCalls(200, maxExcessCallCount, 1, 2)
+		startCalls(1, maxExcessCallCount+1, 1)
+		close(reply)
+		startCalls(0, 201)
+	})
 }

@@ -42,6 +42,8 @@ type Client struct {
 	counters         counters
 	replayFailureLog rate.Sometimes
 	runningCallCount atomic.Int32 // Calls whose run has not returned.
+	// excessCallsByUnits maps a formatted inode.expectedUnits to the semaphore of limitExcessCall.
+	excessCallsByUnits sync.Map
 
 	closeMutex sync.RWMutex // Taken before every other mutex.
 	isClosing  bool

@@ -26,6 +26,7 @@ func TestAPI(t *testing.T) {
 		"EndOfFile":       testEndOfFile,
 		"ListRegions":     testListRegions,
 		"SequentialRuns":  testSequentialRuns,
+		"UnusedRanges":    testUnusedRanges,
 		"ReusedDiscards":  testReusedDiscards,
 		"FragmentedFile":  testFragmentedFile,
 		"MediatedHold":    testMediatedHoldTimeout,
@@ -163,6 +164,41 @@ func testSequentialRuns(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	requireAllocationAfter(client.OperationWrite, writtenSize*5/4)
 	requireAllocationAfter(client.OperationDiscard, writtenSize/4)
+}
+
+// testUnusedRanges checks that a close frees what was allocated ahead or zeroed, except for what has been used since.
+func testUnusedRanges(t *testing.T, cluster *testcluster.Cluster) {
+	const writtenSize, laterOffset = 68 * mebibyte, 70 * mebibyte
+	host, data := startHost(t, cluster, client.Config{}), newRandomBytes(1, mebibyte)
+	name := host.createFile(client.CreateOptions{Size: 128 * mebibyte})
+	file := host.openFile(name)
+	for offset := int64(0); offset < writtenSize; offset += mebibyte {
+		file.write(offset, data)
+	}
+	file.write(laterOffset, data[:blockSize])
+	require.NoError(t, file.Close(newContext(t)))
+	requireAllocatedBytes(t, cluster, name, writtenSize+mebibyte)
+
+	file = host.openFile(name)
+	file.requireData(writtenSize-mebibyte, data)
+	file.requireData(laterOffset, data[:blockSize])
+	require.NoError(t, file.WriteZeroes(newContext(t), 0, 4*mebibyte))
+	require.NoError(t, file.start(client.Request{Operation: client.OperationWriteZeroes, Offset: 8 * mebibyte, Length: 16*mebibyte + blockSize, MayDeallocate: true})())
+	file.write(12*mebibyte, data[:blockSize])
+	require.NoError(t, file.Allocate(newContext(t), 16*mebibyte, 4*mebibyte))
+	require.NoError(t, file.Close(newContext(t)))
+	requireAllocatedBytes(t, cluster, name, writtenSize+mebibyte-11*mebibyte)
+	file = host.openFile(name)
+	file.requireData(12*mebibyte, slices.Concat(data[:blockSize], make([]byte, 12*mebibyte), data[blockSize:]))
+
+	done := make(chan struct{})
+	defer close(done)
+	file.save(100*mebibyte, data) // Its LAYOUTGET names the layout.
+	client.SimulateDeallocation(file.File, done)
+	require.NoError(t, file.Close(newContext(t)))
+	if !client.IsDeallocating(host.openFile(name).File) {
+		t.Error("a later Open does not wait for a deallocation that has outlasted the close")
+	}
 }
 
 // testReusedDiscards checks that an image keeps the extents that it keeps rewriting, and frees the unwritten ones in the end.

@@ -98,6 +98,10 @@ func (n *inode) closeFile(request *Request) error {
 		for n.discards.HasDeferred() {
 			_ = n.freeDeferredRanges(nil)
 		}
+		if err := n.fetchLayoutStateID(); err != nil { // Later it would wait for the deallocation without a timeout.
+			return err
+		}
+		n.freeUnusedRanges()
 		if err := n.returnAllLayouts(); err != nil {
 			return err
 		}

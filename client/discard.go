@@ -94,9 +94,9 @@ func (n *inode) freeDeferredRanges(*Request) error {
 	return n.startFreeingDeferredRanges(nil)
 }
 
-// freeDeferredRangesForRecall precedes the return of the layout, after which nobody knows these ranges.
-func (n *inode) freeDeferredRangesForRecall() {
-	timeout := time.After(recallDeallocationTimeout)
+// freeDeferredRangesWithin precedes the return of the layout, after which nobody knows these ranges.
+func (n *inode) freeDeferredRangesWithin(duration time.Duration) {
+	timeout := time.After(duration)
 	for n.discards.HasDeferred() || n.isDeallocating() {
 		if !n.isDeallocating() {
 			_ = n.startFreeingDeferredRanges(nil)

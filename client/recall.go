@@ -30,7 +30,7 @@ func (n *inode) cancelBackgroundWork() {
 
 func (n *inode) returnRecalledLayout(*Request) error {
 	n.waitForCalls()
-	n.freeDeferredRangesForRecall()
+	n.freeDeferredRangesWithin(recallDeallocationTimeout)
 	n.mutex.Lock()
 	recall := n.recalls[0]
 	n.mutex.Unlock()
@@ -69,8 +69,16 @@ type unnamedGrant struct {
 	offset base.FileOffset
 }
 
-// returnAllLayouts is returnLayout of the whole file. It first learns the stateid, if need be.
+// returnAllLayouts is returnLayout of the whole file.
 func (n *inode) returnAllLayouts() error {
+	if err := n.fetchLayoutStateID(); err != nil {
+		return err
+	}
+	return n.returnLayout(base.WholeFile(), n.cache.StateID)
+}
+
+// fetchLayoutStateID does nothing but wait for the calls, unless the only grant is unnamed.
+func (n *inode) fetchLayoutStateID() error {
 	n.waitForCalls()
 	if grant := n.unnamedGrant; grant != nil {
 		plan := nfsclient.LayoutRequest{Mode: base.IOModeReadWrite, Range: base.NewRange(grant.offset, base.BlockSize)}
@@ -79,7 +87,7 @@ func (n *inode) returnAllLayouts() error {
 		}
 		n.unnamedGrant = nil
 	}
-	return n.returnLayout(base.WholeFile(), n.cache.StateID)
+	return nil
 }
 
 // returnLayout releases fileRange, which must be drained (safety rule 6). Its

@@ -32,7 +32,7 @@ const (
 	// releases their storage.
 	OperationDiscard
 	// OperationWriteZeroes makes Length bytes from Offset read as zeros. It
-	// neither allocates nor frees extents.
+	// allocates no extents, and frees none without MayDeallocate.
 	OperationWriteZeroes
 	// OperationAllocate gives storage to the holes in Length bytes from Offset, so
 	// that writes there cannot fail with ErrNoSpace. It changes no data and no size.
@@ -68,6 +68,8 @@ type Request struct {
 	// IsPartial lets the sync of an image omit the mutations that have not completed, except
 	// for those that overlap Length bytes from Offset. That suffices for a write with FUA.
 	IsPartial bool
+	// MayDeallocate lets the close of an image free what a zeroing of at least 1 MiB has left unwritten.
+	MayDeallocate bool
 	// Progress, unless nil, records how much of a write, discard or zeroing of an ordinary file may have taken effect.
 	// To repeat a request whose result was lost, submit it again with the same Progress, in this process or in the next
 	// one with the same RetentionDirectory. It then replaces no later write, and fails with ErrOutcomeUnknown if it might.

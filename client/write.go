@@ -68,6 +68,7 @@ func (n *inode) startMutation(request *Request) (prerequisite step, isStarted bo
 			request.finish(err)
 			return n.startRequest(request)
 		}
+		n.recordUnusedRange(request, sectors, extent)
 		request.remaining.Start, request.recordCount = sectors.End, request.recordCount+1
 	}
 	if request.Operation == OperationDiscard {

@@ -160,6 +160,7 @@ func (d *device) Start(requests []*block.Request) {
 func (t *task) appendOperation(batch []*client.Request) []*client.Request {
 	source, operation := t.source, &t.operation
 	operation.Operation, operation.Offset, operation.Length = clientOperations[source.Operation], source.Offset, source.Length
+	operation.MayDeallocate = source.Flags&block.MayDeallocate != 0
 	switch {
 	case len(source.Buffers) == 0:
 	case len(source.Buffers) == 1:

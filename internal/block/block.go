@@ -30,6 +30,8 @@ const (
 	FastOnly
 	// Resubmitted marks a request with an Identity that an earlier connection has left unanswered.
 	Resubmitted
+	// MayDeallocate lets WriteZeroes free the storage of its range.
+	MayDeallocate
 )
 
 // Request is one operation. It and its buffers belong to the Device from Submit until its completion.

@@ -124,6 +124,7 @@ The command waits until the unit is empty; interrupting it does not stop the dra
 func waitUntilDrained(ctx context.Context, s *session, name string) error {
 	progress := newProgressBar(s.stderr, "draining "+name)
 	defer progress.finish()
+	var reportedDetail string
 	for initialBytes := uint64(0); ; time.Sleep(drainPollInterval) {
 		units, err := fetchUnits(ctx, s)
 		if err != nil {
@@ -136,9 +137,25 @@ func waitUntilDrained(ctx context.Context, s *session, name string) error {
 		case !units[index].IsDraining:
 			return fmt.Errorf("the drain of unit %q was cancelled", name)
 		}
+		if detail := fetchDrainDetail(ctx, s, name); detail != "" && detail != reportedDetail {
+			progress.finish()
+			fmt.Fprintf(s.stderr, "the drain waits: %s\n", detail)
+			reportedDetail = detail
+		}
 		initialBytes = max(initialBytes, units[index].AllocatedBytes)
 		progress.update(int64(initialBytes-units[index].AllocatedBytes), int64(initialBytes))
 	}
+}
+
+// fetchDrainDetail returns what the drain of a unit waits for. It is empty after an error, since servers of 0.4.0 list no tasks.
+func fetchDrainDetail(ctx context.Context, s *session, name string) string {
+	tasks, _ := admin.ListTasks.Call(ctx, s.client, admin.Empty{})
+	for _, task := range tasks {
+		if task.Kind == admin.TaskDrain && task.Subject == name {
+			return task.Detail
+		}
+	}
+	return ""
 }
 
 func newUnitRemoveCommand() *cobra.Command {

@@ -42,6 +42,8 @@ func (r *request) translate() *block.Request {
 	}
 	if r.flags&flagNoHole != 0 {
 		r.Flags |= block.Allocate
+	} else if r.Operation == block.WriteZeroes {
+		r.Flags |= block.MayDeallocate
 	}
 	if r.flags&flagFastZero != 0 {
 		r.Flags |= block.FastOnly

@@ -85,4 +85,4 @@ Postcopy (`PAGEFAULT`) and `inflight-migration`. A ring's stop still waits for i
 
 1f91d290 made a zeroing that allows holes a discard, and is undone. A discard needs the leader, and a mounted ext4 sends such zeroings, probably for its inode tables.
 A guest on a host that was cut off from the servers then hung in its journal, where it had kept writing before. `TestTakeoverKeepsEverySyncedFile` met that once, with a zeroing of 512 KiB.
-Returning the space needs a zeroing on the unit first, and a discard that nobody waits for.
+Returning the space needs a zeroing on the unit first, and a discard that nobody waits for. The image's close [now sends that](../bugs/agent/unmapping-zero-write-keeps-space.md).

@@ -18,6 +18,8 @@ const (
 	reuseTimeout  = 10 * time.Second
 	// maxDeferredSize bounds the space that one image keeps from the pool.
 	maxDeferredSize = 256 << 20
+	// maxUnusedRangeCount bounds the cost of a write and of a close. Further ranges stay allocated.
+	maxUnusedRangeCount = 1024
 )
 
 // IsWorthFreeing reports whether discarded is long enough for a deallocation, and not known to be a hole.
@@ -31,10 +33,14 @@ func (c *Cache) IsWorthFreeing(discarded base.FileRange) bool {
 // since freeing and allocating them takes three Raft commits. Such a discard is a
 // zeroing, and its range is freed later unless it has been written by then.
 //
-// The deferred ranges read as zeros only while no other attachment can have
-// written them, so its user resets it to the zero value when the layout ends.
+// It also lists the unused ranges, which read as zeros and need no storage. They are
+// freed only at the close, so that no write of a running guest waits for a server because of them.
+//
+// The deferred and unused ranges read as zeros only while no other attachment
+// can have written them, so its user resets it to the zero value when the layout ends.
 type DiscardPolicy struct {
 	deferred      extentio.Map
+	unused        extentio.Map
 	lastFreed     base.FileRange
 	reuseCount    int
 	lastReuseTime time.Time
@@ -43,6 +49,7 @@ type DiscardPolicy struct {
 
 // RecordUse precedes a write or an allocation of fileRange.
 func (p *DiscardPolicy) RecordUse(fileRange base.FileRange) {
+	p.removeUnused(extentio.AlignOutward(fileRange, MinDeallocationSize))
 	isReuse := p.lastFreed.Overlaps(fileRange)
 	for range p.deferred.Clip(fileRange) {
 		isReuse = true
@@ -56,6 +63,7 @@ func (p *DiscardPolicy) RecordUse(fileRange base.FileRange) {
 // RecordFree precedes a deallocation that is not deferred.
 func (p *DiscardPolicy) RecordFree(discarded base.FileRange) {
 	p.deferred.Remove(discarded)
+	p.removeUnused(discarded)
 	p.lastFreed = discarded
 }
 
@@ -71,6 +79,32 @@ func (p *DiscardPolicy) CanDefer(discarded base.FileRange) bool {
 // Defer adds a range that has been zeroed.
 func (p *DiscardPolicy) Defer(discarded base.FileRange) {
 	p.deferred.Insert(base.Extent{Range: discarded, State: base.NoneData})
+}
+
+// RecordUnused adds the range of extent, unless that has no storage to free. Every later write or allocation calls RecordUse.
+func (p *DiscardPolicy) RecordUnused(extent base.Extent) {
+	handle, _ := base.SplitAddress(extent.Storage)
+	if extentio.IsWritable(extent) && handle == base.PlainHandle && !extent.Range.IsEmpty() && len(p.unused) < maxUnusedRangeCount {
+		p.unused.Insert(base.Extent{Range: extent.Range, State: base.NoneData})
+	}
+}
+
+func (p *DiscardPolicy) removeUnused(fileRange base.FileRange) {
+	for range p.unused.Clip(fileRange) {
+		p.unused.Remove(fileRange)
+		p.unused = p.unused[:min(len(p.unused), maxUnusedRangeCount)]
+		return
+	}
+}
+
+// DeferUnused turns the unused ranges into deferred ones, without the ends that are not aligned to MinDeallocationSize.
+func (p *DiscardPolicy) DeferUnused() {
+	for _, unused := range p.unused {
+		if aligned := extentio.AlignInward(unused.Range, MinDeallocationSize); !aligned.IsEmpty() {
+			p.Defer(aligned)
+		}
+	}
+	p.unused = nil
 }
 
 // HasDeferred reports whether a range waits for TakeDeferred.

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/fencefs/fencefs/internal/admin"
@@ -9,7 +10,7 @@ import (
 func (l leader) listTasks(ctx context.Context, request admin.Empty) ([]admin.Task, error) {
 	tasks := []admin.Task{}
 	for _, unit := range l.state.ListUnits() {
-		tasks = append(tasks, listUnitTasks(l.describeUnit(unit))...)
+		tasks = append(tasks, listUnitTasks(l.describeUnit(unit), l.DescribeDrainFailure(unit))...)
 	}
 	rebalance, err := l.getRebalanceProgress(ctx, request)
 	if rebalance.RemainingStepCount > 0 {
@@ -27,9 +28,9 @@ func (l leader) listTasks(ctx context.Context, request admin.Empty) ([]admin.Tas
 	return tasks, err
 }
 
-func listUnitTasks(unit admin.Unit) (tasks []admin.Task) {
+func listUnitTasks(unit admin.Unit, drainFailure string) (tasks []admin.Task) {
 	if unit.IsDraining && !unit.IsEmpty() {
-		tasks = append(tasks, admin.Task{Kind: admin.TaskDrain, Subject: unit.Name, RemainingBytes: &unit.AllocatedBytes, Detail: unit.Reason})
+		tasks = append(tasks, admin.Task{Kind: admin.TaskDrain, Subject: unit.Name, RemainingBytes: &unit.AllocatedBytes, Detail: cmp.Or(unit.Reason, drainFailure)})
 	}
 	if unit.Conversion.Step != "" {
 		tasks = append(tasks, admin.Task{Kind: admin.TaskConversion, Subject: unit.Name, Detail: unit.Conversion.Step})

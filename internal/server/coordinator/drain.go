@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -33,16 +34,30 @@ func (c *Coordinator) drainUnits(ctx context.Context) {
 		for _, unit := range units {
 			state := c.Clone()
 			for _, id := range state.ListUnitFiles(unit.ID) {
-				subject := fmt.Sprintf("file %d on unit %s", id, unit.Name)
+				subject := fmt.Sprintf("file %d", id)
 				if file, _ := state.GetFile(id); file.IsImage {
-					subject = fmt.Sprintf("image %q on unit %s", file.Image.Name, unit.Name)
+					subject = fmt.Sprintf("image %q", file.Image.Name)
 				}
 				drain := &fileDrain{coordinator: c, file: id, unit: unit.ID}
-				c.Units.Jobs.Add(drainJob, subject, drain.runStep)
+				c.Units.Jobs.Add(drainJob, formatDrainSubject(subject, unit), drain.runStep)
 			}
 		}
 		wait.Sleep(ctx, drainInterval)
 	}
+}
+
+// DescribeDrainFailure names a file whose last attempt to leave unit has failed, and the error. It is empty if there is none.
+func (c *Coordinator) DescribeDrainFailure(unit metadata.Unit) string {
+	for _, failure := range c.Units.Jobs.ListFailures() {
+		if file, found := strings.CutSuffix(failure.Subject, formatDrainSubject("", unit)); found && failure.Kind == drainJob.Name {
+			return fmt.Sprintf("%s: %v", file, failure.LastError)
+		}
+	}
+	return ""
+}
+
+func formatDrainSubject(file string, unit metadata.Unit) string {
+	return file + " on unit " + unit.Name
 }
 
 // fileDrain moves one file off one unit.

@@ -1,4 +1,4 @@
-# Grants of about 200 images on a silent machine stall their host's other files (open)
+# Grants of about 200 images on a silent machine stall their host's other files
 
 Known from the code or the design, and reproduced by a model.
 
@@ -6,6 +6,11 @@ Known from the code or the design, and reproduced by a model.
 
 **Cause.** Each blocked image keeps at least one slot of the host's session, so this many take all that may wait.
 
-**Why it is open.** [The earlier fix](../metadata/silent-machine-stalls-files-of-other-units.md) raised the number, and lists the rejected alternatives. No further fix was attempted.
+**Fix.** Beyond the 256 calls of [the earlier fix](../metadata/silent-machine-stalls-files-of-other-units.md), the files with the same set of units have at most 32 more. The others wait without a slot.
+That fix had rejected a share per unit, because only the reply names the unit, but a writable open now fetches its file's units for its logins.
 
-**Test.** The script `many_blocked_images_stall_other_units`. The grants must be logged before the silence is noticed, so CI only requires it to run.
+**Cost.** None below 256 calls. Beyond them, 32 images of a unit get extents at a time.
+
+**What remains.** Silent units under six different sets still take all slots, as do files that are open only for reading, and a Linux mount.
+
+**Test.** `TestExcessCallsAreLimitedForEachSetOfUnits`, and the script `many_blocked_images_stall_other_units`.

@@ -14,4 +14,4 @@ A share of the slots per unit fails because the client learns the unit from the 
 
 **Test.** `TestGrantsOnASilentMachineLeaveSlotsForOtherUnits`, and the script `silent_machine_stalls_files_of_other_units`.
 
-**Cost.** Beyond 256 calls, each image makes its first writes one round trip at a time. About 190 blocked images of one host still take all slots. A Linux mount has no such limit.
+**Cost.** Beyond 256 calls, each image makes its first writes one round trip at a time. A Linux mount has no such limit.
