@@ -86,7 +86,7 @@ func (s *State) planOpen(c OpenAttachment) (ownership Ownership, _ Attachment, e
 	}
 	err = ownership.admit(opener, c.Intent, s.dropUnfenced(c.File, c.Answers))
 	ownership.HasReportedRuns = ownership.HasReportedRuns && !opener.mayHaveUnreportedSave()
-	if err == nil && opener.Role == RoleReadOnly {
+	if err == nil && (opener.Role == RoleReadOnly || c.Intent.RequireConsistentReads) {
 		err = s.checkNotImported(c.File, ErrLiveMember)
 	}
 	switch {

@@ -112,15 +112,17 @@ func (h *linuxHost) logInToUnits() {
 	login := testcluster.CallAdmin(h.cluster, admin.GetStockHostLogin, admin.NameRequest{Name: hostName})
 	h.run(`hostname %s
 		echo InitiatorName=%s > /etc/iscsi/initiatorname.iscsi
-		printf 'node.session.auth.%%s\n' 'authmethod = CHAP' 'username = %s' 'password = %s' > /etc/iscsi/iscsid.conf
-		iscsid`, hostName, initiatorName, login.Name, login.Secret)
+		touch /etc/iscsi/iscsid.conf
+		iscsid`, hostName, initiatorName)
+	// iscsiadm ignores iscsid.conf unless iscsid answers within a second, so the credentials go to each node's record.
+	credentials := fmt.Sprintf("-n %[1]s.authmethod -v CHAP -n %[1]s.username -v %s -n %[1]s.password -v %[3]s", "node.session.auth", login.Name, login.Secret)
 	for index, unit := range h.cluster.Units {
 		h.run(`node="iscsiadm --mode node --targetname %s --portal %s:%s"; disk=sd%c
-			$node --op new; $node --login
+			$node --op new; $node --op update %s; $node --login
 			until [ -b /dev/$disk -a -e /sys/block/$disk/device/wwid ]; do sleep 0.1; done
 			mkdir -p /dev/disk/by-id
 			ln -s /dev/$disk /dev/disk/by-id/wwn-0x$(cut -d. -f2 /sys/block/$disk/device/wwid)`,
-			unit.TargetName, guest.HostAddress, getPort(unit.ISCSIAddress), 'a'+index)
+			unit.TargetName, guest.HostAddress, getPort(unit.ISCSIAddress), 'a'+index, credentials)
 	}
 }
 
