@@ -151,6 +151,29 @@ func (c *Cluster) removeReplicaBesideRevert(isRemovalLost bool) {
 	c.RestoreServers(c.Servers[0])
 }
 
+// The disk that the witness set names never answers again, and the servers' connections show nothing.
+func TestRebuiltReplicaTakesOverWhileAServerIsDown(t *testing.T) {
+	MarkParallel(t)
+	Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {
+		guest := c.startIdleGuest()
+		primary, secondary := c.findRoles(c.Units[0])
+		_, restarted, silent := c.findServerRoles()
+		silent.Kill()
+		secondary.Kill()
+		guest.requireSaveWithin(3 * time.Second)
+		restarted.Kill()
+		restarted.Start()
+		secondary.ReplaceDisk(secondary.NewEmptyDisk())
+		time.Sleep(5 * time.Second)
+		secondary.Start()
+		time.Sleep(20 * time.Second)
+		primary.Kill()
+		c.RequireProgress("the failover", func() { guest.requireSaveWithin(3 * time.Second) })
+		primary.Start()
+		silent.Start()
+	})
+}
+
 func TestRefusedServerRemovalLeavesThePairsVerified(t *testing.T) {
 	MarkParallel(t)
 	Run(t, Options{ReplicaCounts: []int{2}}, func(c *Cluster) {

@@ -57,11 +57,16 @@ func (m *Manager) listWitnesses() []*replica {
 // excludesLostEpoch is condition 2 for the log up to index, which contains the marks of witnesses.
 func (l *link) excludesLostEpoch(index uint64, witnesses []*replica, sets quorumSets) bool {
 	unit, _, _ := l.getUnit(l.id)
+	return hasPairedReplicas(unit, witnesses) || l.leader.GetContinuity().ExcludesRevert(index) || sets.isOverHalf(witnesses)
+}
+
+// hasPairedReplicas reports whether witnesses include each replica that may have continued alone since the last pairing of unit.
+func hasPairedReplicas(unit metadata.Unit, witnesses []*replica) bool {
 	isSilent := func(name string) bool {
-		return !slices.ContainsFunc(witnesses, func(r *replica) bool { return r.link == l && r.address.Name == name })
+		return !slices.ContainsFunc(witnesses, func(r *replica) bool { return r.link.id == unit.ID && r.address.Name == name })
 	}
 	pairedNames := unit.ListPairedReplicas()
-	return len(pairedNames) > 0 && !slices.ContainsFunc(pairedNames, isSilent) || l.leader.GetContinuity().ExcludesRevert(index) || sets.isOverHalf(witnesses)
+	return len(pairedNames) > 0 && !slices.ContainsFunc(pairedNames, isSilent)
 }
 
 // mayHaveLostEpoch applies condition 2 to the latest statuses. Until it holds, the log

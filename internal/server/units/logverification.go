@@ -33,8 +33,24 @@ func (m *Manager) verifyLog(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, failureTimeout)
 	defer cancel()
-	isOverHalf := func(witnesses []*replica, sets quorumSets) bool { return sets.isOverHalf(witnesses) }
-	return isOverHalf(m.listWitnesses(), m.getQuorumSets()) && m.collectWitnesses(ctx, isOverHalf) == nil
+	return m.showsCompleteLog(m.listWitnesses(), m.getQuorumSets()) && m.collectWitnesses(ctx, m.showsCompleteLog) == nil
+}
+
+// showsCompleteLog reports whether any epoch of another log would need the mark of one of witnesses. They are over half
+// of sets, or else each unit's replicas that could continue alone. So a set that has lost members for good can still be replaced.
+func (m *Manager) showsCompleteLog(witnesses []*replica, sets quorumSets) bool {
+	witnessesByUnit := map[base.UnitID][]*replica{}
+	for _, r := range witnesses {
+		witnessesByUnit[r.link.id] = append(witnessesByUnit[r.link.id], r)
+	}
+	return sets.isOverHalf(witnesses) || !slices.ContainsFunc(m.listUnits(), func(unit metadata.Unit) bool {
+		own := witnessesByUnit[unit.ID]
+		hasLonePrimary := !unit.MayBeRedundant() && slices.ContainsFunc(own, func(r *replica) bool {
+			status := r.getStatus()
+			return r.address == unit.GetPrimary() && status != nil && !needsEpochWitnesses(unit, status)
+		})
+		return !unit.ThirdParty && !hasLonePrimary && !hasPairedReplicas(unit, own)
+	})
 }
 
 func (m *Manager) hasHadRedundantPair() bool {

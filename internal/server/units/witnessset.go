@@ -70,7 +70,7 @@ func (m *Manager) updateWitnessSet(ctx context.Context) error {
 	defer cancel()
 	err := m.confirmLog(ctx, func(ctx context.Context, index uint64) error {
 		isEnough := func(witnesses []*replica, sets quorumSets) bool {
-			return sets.isHalf(witnesses) && (sets.isOverHalf(witnesses) || m.leader.GetContinuity().ExcludesRevert(index))
+			return sets.isHalf(witnesses) && (m.leader.GetContinuity().ExcludesRevert(index) || m.showsCompleteLog(witnesses, sets))
 		}
 		// No replica gets the mark of a log that may be outdated.
 		if err := m.leader.WaitUntil(ctx, pollInterval, func() bool { return isEnough(m.listWitnesses(), m.getQuorumSets()) }); err != nil {

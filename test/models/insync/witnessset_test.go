@@ -28,7 +28,8 @@ func (m model) isSetChangeConfirmed(s *state, leader uint8) bool {
 	own := s.servers[leader]
 	isHalf, isOverHalf := m.countWitnesses(s, own.commit)
 	isStored := own.preparedLog == own.commit && (isHalf || !m.has(ruleMarkBeforeSetChange))
-	return s.isUnanimous(own.commit) || isStored && (isOverHalf || own.excludesRevert || !m.has(ruleExcludeLostEpochBeforeSetChange))
+	hasPairedReplicas := s.replicas[0].mark == own.commit && s.replicas[1].mark == own.commit
+	return s.isUnanimous(own.commit) || isStored && (isOverHalf || hasPairedReplicas || own.excludesRevert || !m.has(ruleExcludeLostEpochBeforeSetChange))
 }
 
 // countWitnesses reports whether half, and over half, of each witness set of log hold its mark.
