@@ -35,7 +35,8 @@ func TestSourceThatFallsSilentInAHandoffIsFencedIfItHoldsALayout(t *testing.T) {
 			s.takeovers = nil
 			resumeSource()
 			s.waitFor(source.startSave(firstBlock, nextBlocks))
-			s.waitFor(destination.startRead(firstBlock), destination.startRead(nextBlocks))
+			s.waitFor(destination.startRead(firstBlock)) // A recorder is not safe for concurrent use.
+			s.waitFor(destination.startRead(nextBlocks))
 			s.requirePromisesKept()
 		})
 	}
