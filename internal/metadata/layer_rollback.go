@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -47,7 +48,11 @@ func (c BeginRollback) apply(s *State) (None, error) {
 		return None{}, err
 	}
 	// The old head has a handle wherever an extent is not plain.
-	head, err := s.addLayer(image.ID, snapshot.Layering.Layer, s.GetLayer(image.Layering.Layer).ListUnits())
+	units := s.GetLayer(image.Layering.Layer).ListUnits()
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
+		units = slices.DeleteFunc(units, func(unit base.UnitID) bool { return !s.hasFrozenStorage(image, unit) })
+	}
+	head, err := s.addLayer(image.ID, snapshot.Layering.Layer, units)
 	if err != nil {
 		return None{}, err
 	}
@@ -61,6 +66,24 @@ func (c BeginRollback) apply(s *State) (None, error) {
 	image.Image.HasPartialImport = false
 	s.storeModified(&image)
 	return None{}, nil
+}
+
+// hasFrozenStorage reports whether unit has an earlier layer of image, or an extent that is not plain. Otherwise a handle of
+// the head there may be from a failed snapshot, and the unit may lack the space to store any layer.
+func (s *State) hasFrozenStorage(image File, unit base.UnitID) bool {
+	for _, layer := range s.ListLayers(image.ID) {
+		if _, found := layer.FindHandle(unit); found && layer.ID < image.Layering.Layer {
+			return true
+		}
+	}
+	for extent := range s.committed.scan(image.ID, allBlocks) {
+		for _, birth := range s.births.tile(image.ID, extent.Range) {
+			if extent.Unit == unit && image.isBirthLayered(birth) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ListRollbackExtents returns the next extents, from start on, that the rollback of an image must zero, with their layered addresses.

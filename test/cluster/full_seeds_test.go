@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,12 +49,27 @@ func TestFullSeeds(t *testing.T) {
 			replicaCounts := [][]int{{1}, {2}, {1, 1}, {2, 2}}[seed%4]
 			Run(t, Options{Seed: seed, ServerCount: 1, ReplicaCounts: replicaCounts, UnitSize: fullUnitSize}, func(c *Cluster) {
 				r := &fullRun{Cluster: c, random: c.NewRandom()}
+				hasSmallDisks, limitDisks := r.random.IntN(2) == 0, sync.OnceFunc(r.limitDisks)
 				for step := 0; step < fullStepCount || r.shortageCount == 0; step++ {
-					c.RequireProgress("a step", r.runStep)
+					if c.RequireProgress("a step", r.runStep); hasSmallDisks && len(r.snapshots) > 0 {
+						limitDisks()
+					}
 				}
-				c.RequireProgress("the remedy", r.deleteAllButOne)
+				if hasSmallDisks {
+					c.RequireProgress("the remedy", r.deleteAll)
+				} else {
+					c.RequireProgress("the remedy", r.deleteAllButOne)
+				}
 			})
 		})
+	}
+}
+
+// limitDisks makes the disks fill before their units do. They keep room for the journal of the layers and a few writes.
+func (r *fullRun) limitDisks() {
+	for _, replica := range r.ListReplicas() {
+		r.LogEvent("limit the disk of %v", replica)
+		replica.disk.store.SetAvailableBytes(28 * mebibyte)
 	}
 }
 
@@ -233,4 +249,13 @@ func (r *fullRun) deleteAllButOne() {
 	}
 	WaitUntil(context.Background(), func() bool { return kept.tryWrite(0, len(kept.values), 2) })
 	r.deleteImage(kept)
+}
+
+func (r *fullRun) deleteAll() {
+	for len(r.images) > 0 {
+		r.deleteImage(r.images[0])
+	}
+	r.createImage()
+	WaitUntil(context.Background(), func() bool { return r.images[0].tryWrite(0, 2, 2) })
+	r.deleteImage(r.images[0])
 }

@@ -161,3 +161,25 @@ func TestRelocationAndFlatteningCountOverwritesAndInheritedExtents(t *testing.T)
 		deleteInOrder(clone, snapshot, image)
 	})
 }
+
+// The refused snapshot leaves the image's head a handle on a unit that cannot store layers.
+func TestRollbackAfterARefusedSnapshotNeedsNoSpace(t *testing.T) {
+	runOnOnePair(t, func(c *Cluster) {
+		const size = 8 * mebibyte
+		callOnce(c, admin.CreateImage, admin.CreateImageRequest{Name: "image", SizeBytes: size})
+		image := &modelFile{c, "image", make([]byte, size)}
+		empty := image.createSnapshot("empty")
+		image.save(client.OperationWrite, 0, size, 1)
+		stops := []func(){c.Units[0][0].KeepDiskFull(), c.Units[0][1].KeepDiskFull()}
+		time.Sleep(10 * time.Second)
+		if _, err := CallAdmin(c, admin.CreateSnapshots, admin.CreateSnapshotsRequest{Names: []string{"image@refused"}}); err == nil {
+			c.Fail("a full disk accepted its first snapshot, expected a refusal")
+		}
+		image.rollBack(empty)
+		image.verify()
+		for _, stop := range stops {
+			stop()
+		}
+		deleteInOrder(empty, image)
+	})
+}
