@@ -14,6 +14,8 @@ const (
 	placementWeightSize = 1 << 30
 	// One part in headroomDivisor of each unit is allocated last, because a fuller unit has only short free runs.
 	headroomDivisor = 16
+	// One part in layerHeadroomDivisor of a unit with layers is allocated only if no unit has more, because overwrites cannot spill.
+	layerHeadroomDivisor = 5
 )
 
 // spillPolicy says when an allocation leaves its preferred unit.
@@ -79,6 +81,12 @@ func (s *State) hasHeadroom(id base.UnitID) bool {
 	return space.Free() > space.Total/headroomDivisor
 }
 
+// LacksLayerHeadroom reports whether a unit has layers, and little space for their overwrites.
+func (s *State) LacksLayerHeadroom(id base.UnitID) bool {
+	space := s.GetUnitSpace(id)
+	return space.Free() <= space.Total/layerHeadroomDivisor && s.HasLayers(id)
+}
+
 // setHomeUnit changes file.HomeUnit, where 0 means none. The caller stores file. A snapshot allocates nothing, so it is not counted.
 func (s *State) setHomeUnit(file *File, id base.UnitID) {
 	if file.IsSnapshot() {
@@ -113,7 +121,7 @@ func (s *State) getPlacement(file File, r base.FileRange) (base.UnitID, uint64) 
 	return units[stripeIndex%uint64(len(units))], min(r.Length(), stripeSize-uint64(r.Start)%stripeSize)
 }
 
-// selectUnit returns a ready unit with zeroed space for length bytes. That is preferred if it has headroom. Otherwise
+// selectUnit returns a ready unit with zeroed space for length bytes. That is preferred if it has headroom, also for its layers. Otherwise
 // it is a unit with headroom, or else with a whole run, or else with any space. Of those it prefers one that the file
 // already depends on, and then the emptiest. A unit with fewer current copies comes last, and never for a relocation.
 func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, policy spillPolicy) (base.UnitID, error) {
@@ -129,6 +137,9 @@ func (s *State) selectUnit(file File, preferred base.UnitID, length uint64, poli
 		return hasFreeSpace(candidate) && s.HasZeroedRun(candidate, min(uint64(1)<<bits.Len64(length-1), DefaultExtentSize))
 	}
 	criteria := []func(base.UnitID) bool{hasHeadroom, hasWholeRun, hasFreeSpace}
+	if s.GetClusterVersion() >= base.ClusterVersion8 {
+		criteria = slices.Insert(criteria, 0, func(candidate base.UnitID) bool { return !s.LacksLayerHeadroom(candidate) && hasHeadroom(candidate) })
+	}
 	if policy == spillWhenFull || s.GetClusterVersion() < base.ClusterVersion2 {
 		criteria = criteria[len(criteria)-1:]
 	}

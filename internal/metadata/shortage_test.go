@@ -160,3 +160,15 @@ func TestDrainTakesAnImageWithSnapshotsToAUnitWithHeadroom(t *testing.T) {
 	mustApply(f, RecordLayerBytes{Unit: first, ByteCount: f.GetUnitSpace(first).Free() - mebibyte})
 	requireEqual(f, "the next target", mustApply(f, drain).Moves[0].Target.Unit, 5-first)
 }
+
+func TestExtentsLeaveAFifthOfAUnitToItsLayers(t *testing.T) {
+	f := newFixture(t, 2)
+	layered, neighbor := f.createImageOn("layered", 1), f.createImageOn("neighbor", 1)
+	f.createSnapshot(layered, "first")
+	mustApply(f, RecordLayerBytes{Unit: 1, ByteCount: f.GetUnitSpace(1).Free() - 3*DefaultExtentSize})
+	requireEqual(f, "the unit of the next extent", f.writeExtent(neighbor, 1).Unit, 2)
+
+	f.createSnapshot(f.createImageOn("other", 2), "first")
+	mustApply(f, RecordLayerBytes{Unit: 2, ByteCount: f.GetUnitSpace(2).Free() - 3*DefaultExtentSize})
+	requireEqual(f, "the unit when both lack that", f.writeExtent(neighbor, 2).Unit, 1)
+}

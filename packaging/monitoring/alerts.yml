@@ -87,6 +87,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Guests pause with ENOSPC when the pool is full. Add a unit."
+      - alert: FencefsUnitAlmostFull
+        expr: fencefs_cluster_unit_allocated_bytes / fencefs_cluster_unit_capacity_bytes > 0.95
+        labels: {severity: critical}
+        annotations:
+          summary: "Overwrites after a snapshot pause guests when unit {{ $labels.unit }} is full. Delete snapshots, or relocate images."
       - alert: FencefsPoolFullWithinADay
         expr: predict_linear(max(fencefs_cluster_allocated_bytes)[6h:1m], 86400) > max(fencefs_cluster_capacity_bytes)
         for: 1h

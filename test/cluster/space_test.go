@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,9 @@ func TestExtentsAndLayersShareTheSizeOfTheirUnit(t *testing.T) {
 		}
 
 		time.Sleep(time.Second)
+		if warnings := CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).Warnings; !strings.Contains(strings.Join(warnings, "\n"), "unit unit0 has snapshots or clones and is 100% full") {
+			c.Fail("the warnings are %q, expected one about the full unit", warnings)
+		}
 		fillerFile := filler.open(c.Hosts[0], client.OpenOptions{})
 		if end := c.saveUntilFull(fillerFile, fillerSize-mebibyte, int64(unitSize)); end != fillerSize {
 			c.Fail("the first writes beside a full pool ended at offset %d, expected the end of the extents, %d", end, fillerSize)

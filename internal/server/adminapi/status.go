@@ -71,7 +71,19 @@ func (l leader) summarizeCluster() admin.Status {
 	if status.UsedPercent() >= poolWarningPercent {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the pool is %.0f%% full; add a unit, or delete or trim images", status.UsedPercent()))
 	}
+	status.Warnings = append(status.Warnings, l.listFullUnitWarnings()...)
 	return status
+}
+
+// listFullUnitWarnings names the units whose first overwrites can fail although other units have space.
+func (l leader) listFullUnitWarnings() (warnings []string) {
+	for _, unit := range l.state.ListUnits() {
+		if l.state.LacksLayerHeadroom(unit.ID) {
+			const format = "unit %s has snapshots or clones and is %.0f%% full; at 100%% their overwrites fail, so delete snapshots there, or move images with 'fencefs image relocate'"
+			warnings = append(warnings, fmt.Sprintf(format, unit.Name, describeSpace(l.state.GetUnitSpace(unit.ID)).UsedPercent()))
+		}
+	}
+	return warnings
 }
 
 // listStallWarnings names the waits that affect the files of healthy units.
