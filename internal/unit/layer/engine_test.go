@@ -404,6 +404,7 @@ func TestDirectoryWithoutPagesTakesNoSpace(t *testing.T) {
 func TestEmptyDirectoryStaysWhileTheJournalHasItsRecords(t *testing.T) {
 	f, _ := newMemoryFixture(t, 0)
 	f.setLayer(1, 0, base.LayerLive)
+	require.NoError(t, f.RefillReserve()) // Its flush would otherwise follow the first record.
 	f.writeValue(1, 0, 1)
 	f.writeValue(1, blocksPerRegion, 2)
 	require.NoError(t, f.Reset(base.DeviceRange{End: regionSize}))
