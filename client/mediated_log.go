@@ -7,11 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
+
 	"github.com/fencefs/fencefs/client/internal/layout"
 	"github.com/fencefs/fencefs/client/internal/retry"
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs"
+	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/retention"
 )
@@ -82,6 +85,9 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 	}
 	isRejected := errors.Is(err, ErrWriteRejected)
 	n.mutex.Lock()
+	// Without a write layout, the server delays the rejected records until the recall has been answered.
+	blocksRecall := request == nil && len(n.recalls) > 0 && n.log.IsRejected() &&
+		(nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY) || errors.Is(err, companion.ERR_DELAY))
 	switch {
 	case err == nil:
 		if n.log.IsRejected() {
@@ -99,7 +105,7 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 		err = nil
 	}
 	n.mutex.Unlock()
-	if isRejected {
+	if isRejected || blocksRecall {
 		return n.resolveRejection(request)
 	}
 	return err

@@ -45,6 +45,8 @@ var (
 	SenseUnknownLayer = Sense{IllegalRequest, 0x8000}
 	// SenseLayerConflict refuses a command that contradicts the unit's layer table. The unit logs the cause.
 	SenseLayerConflict = Sense{IllegalRequest, 0x8001}
+	// SenseLayerCopyIncomplete ends a COPY CHANGES that has taken long. Its repetition continues it.
+	SenseLayerCopyIncomplete = Sense{IllegalRequest, 0x8002}
 )
 
 // LayerCommand is the decoded form of an OpLayerIn or OpLayerOut.

@@ -156,6 +156,8 @@ func (u *unit) convertStoreError(err error, mediumError scsi.Sense) error {
 		return err
 	case errors.Is(err, layer.ErrUnknownLayer):
 		return scsi.SenseUnknownLayer.Err()
+	case errors.Is(err, layer.ErrIncomplete):
+		return scsi.SenseLayerCopyIncomplete.Err()
 	case errors.Is(err, layer.ErrConflict):
 		u.node.Logger.Warn("refusing a layer command", "error", err)
 		return scsi.SenseLayerConflict.Err()

@@ -43,7 +43,12 @@ func (j *layerCleanup) copyNextRange(ctx context.Context) error {
 		}
 		becomesPlain := func(copied metadata.HomeCopy) bool { return copied.IsHead && j.copiesOnlyChanges && copyErr == nil }
 		bounds := batch[0].Range.Join(batch[len(batch)-1].Range)
-		if remaining.Start, copyErr = bounds.End, j.copyBatch(batch); copyErr == nil || concernsOnlySomeBlocks(copyErr) {
+		err := j.copyBatch(batch)
+		if isCopyIncomplete(err) {
+			remaining.Start = bounds.Start
+			break
+		}
+		if remaining.Start, copyErr = bounds.End, err; copyErr == nil || concernsOnlySomeBlocks(copyErr) {
 			copyErr = cmp.Or(j.freeZeroExtents(ctx, listCopiedExtents(slices.DeleteFunc(slices.Clone(batch), becomesPlain))), copyErr)
 		}
 		if concernsOnlySomeBlocks(copyErr) {
@@ -75,6 +80,8 @@ func (j *layerCleanup) copyNextRange(ctx context.Context) error {
 	}
 	return j.describeCopyError(failed, copyErr)
 }
+
+func isCopyIncomplete(err error) bool { return scsi.GetSense(err) == scsi.SenseLayerCopyIncomplete }
 
 func concernsOnlySomeBlocks(err error) bool {
 	return errors.Is(err, metadata.ErrNoSpace) || scsi.GetSense(err).Key == scsi.MediumError
@@ -144,7 +151,11 @@ func (j *layerCleanup) makeExtentsPlain(ctx context.Context, bounds base.FileRan
 }
 
 func (j *layerCleanup) makeBatchPlain(copies []metadata.HomeCopy) error {
-	if err := j.copyBatch(copies); err != nil {
+	err := j.copyBatch(copies)
+	for isCopyIncomplete(err) {
+		err = j.copyBatch(copies)
+	}
+	if err != nil {
 		return err
 	}
 	extents := listCopiedExtents(copies)

@@ -28,9 +28,6 @@ func (e *engine) CopyChanges(handle base.LayerHandle, ranges []base.DeviceRange,
 	return (&homeCopy{engine: e, handle: handle, checkAbort: checkAbort}).copyRanges(ranges)
 }
 
-// maxCopyRetryTime bounds the repeated passes of one command, well below the leader's timeout.
-const maxCopyRetryTime = 4 * time.Second
-
 // homeCopy is one COPY HOME or COPY CHANGES. A block that cannot be copied stays in the pool, and fails the command only at its end.
 type homeCopy struct {
 	engine *engine
@@ -39,6 +36,7 @@ type homeCopy struct {
 	ownsAll    bool
 	checkAbort AbortCheck
 	buffer     []byte
+	deadline   time.Time
 
 	// The results of the current pass. After spaceErr it skips the blocks whose home is a hole.
 	spaceErr, corruptionErr error
@@ -69,10 +67,10 @@ func (c *homeCopy) copyRanges(ranges []base.DeviceRange) error {
 		maxLength = max(maxLength, extent.Length())
 	}
 	c.buffer = make([]byte, min(maxLength, base.LayerRegionSize))
-	deadline := time.Now().Add(maxCopyRetryTime)
+	c.deadline = time.Now().Add(e.maxCopyTime)
 	err := e.retryWithSpare(func() error {
 		for {
-			if err := c.runPass(ranges); err != nil || c.spaceErr == nil || time.Now().After(deadline) {
+			if err := c.runPass(ranges); err != nil || c.spaceErr == nil || time.Now().After(c.deadline) {
 				return err
 			}
 			if !c.hasFreedBlocks {
@@ -89,11 +87,13 @@ func (c *homeCopy) copyRanges(ranges []base.DeviceRange) error {
 // runPass implements rule P3. It copies every region, flushes once without holding a lock, and then updates the pages.
 // A region that was written in between is copied again and flushed under its lock.
 func (c *homeCopy) runPass(ranges []base.DeviceRange) error {
-	e := c.engine
 	c.spaceErr, c.corruptionErr, c.hasFreedBlocks = nil, nil, false
 	var copies []copiedPart
 	for _, extent := range ranges {
 		for part := range regionParts(extent) {
+			if len(copies) > 0 && !c.ownsAll && time.Now().After(c.deadline) { // Release 0.4.0 would not repeat a COPY HOME.
+				return cmp.Or(c.commitCopies(copies), ErrIncomplete)
+			}
 			err := c.visitPart(part, func(r lockedRegion) error {
 				runs, err := c.writeHome(r, part)
 				if err == nil && len(runs) > 0 {
@@ -106,6 +106,11 @@ func (c *homeCopy) runPass(ranges []base.DeviceRange) error {
 			}
 		}
 	}
+	return c.commitCopies(copies)
+}
+
+func (c *homeCopy) commitCopies(copies []copiedPart) error {
+	e := c.engine
 	if len(copies) == 0 {
 		return nil
 	}

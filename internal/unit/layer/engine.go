@@ -29,6 +29,8 @@ type tuning struct {
 	reserveBlockCount uint64
 	spareBlockCount   uint64
 	dataBlockLimit    uint64
+	// maxCopyTime ends a COPY CHANGES well before the leader's timeout.
+	maxCopyTime time.Duration
 	// isSynchronous starts no goroutine, so callers do all maintenance once they lack space.
 	isSynchronous bool
 	removedRule   rule
@@ -102,7 +104,7 @@ func newEngine(options Options) *engine {
 		refillRequests: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1), getPoolLimit: options.GetPoolLimit,
 	}
 	e.emptyDirectories = map[uint64]position{}
-	e.spareBlockCount = computeSpareBlockCount(options.UnitSize)
+	e.spareBlockCount, e.maxCopyTime = computeSpareBlockCount(options.UnitSize), 3*time.Second
 	e.cache.limit = int64(cmp.Or(options.CacheSize, DefaultCacheSize))
 	e.lifetime, e.cancel = context.WithCancelCause(context.Background())
 	e.tree.Store(new(tree))

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 )
@@ -13,6 +14,7 @@ type Engine = engine
 type Tuning struct {
 	JournalBlockCount, ReserveBlockCount, SpareBlockCount, DataBlockLimit uint64
 	IsSynchronous                                                         bool
+	MaxCopyTime                                                           time.Duration
 	RemovedRule                                                           string
 }
 
@@ -26,7 +28,7 @@ func NewEngine(options Options, t Tuning) *Engine {
 	e := newEngine(options)
 	e.tuning = tuning{
 		cmp.Or(t.JournalBlockCount, e.journalBlockCount), cmp.Or(t.ReserveBlockCount, e.reserveBlockCount), cmp.Or(t.SpareBlockCount, e.spareBlockCount),
-		cmp.Or(t.DataBlockLimit, e.dataBlockLimit), t.IsSynchronous, rule(t.RemovedRule),
+		cmp.Or(t.DataBlockLimit, e.dataBlockLimit), cmp.Or(t.MaxCopyTime, time.Hour), t.IsSynchronous, rule(t.RemovedRule),
 	}
 	return e
 }

@@ -2,9 +2,11 @@ package layer_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/require"
+	"github.com/fencefs/fencefs/internal/unit/layer"
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
@@ -21,8 +23,9 @@ func (d *memoryDevice) limitSpace(freeCount int) {
 	}
 }
 
-func (f *fixture) countPoolBlocks(handle base.LayerHandle) uint64 {
-	_, rows, err := f.GetLayers(handle, 1)
+// countPoolBlocks returns the data blocks of layer 1.
+func (f *fixture) countPoolBlocks() uint64 {
+	_, rows, err := f.GetLayers(1, 1)
 	require.NoError(f.t, err)
 	return rows[0].BlockCount
 }
@@ -66,7 +69,7 @@ func TestCopyOnAFullDiskFreesEveryPoolBlock(t *testing.T) {
 		}
 		device.limitSpace(0)
 		require.NoError(t, f.CopyChanges(1, wholeUnit, nil))
-		require.Equal(t, f.countPoolBlocks(1), 0)
+		require.Equal(t, f.countPoolBlocks(), 0)
 		f.deleteLayer(1, 0, wholeUnit)
 		for _, index := range indexes {
 			require.Equal(t, device.current[getAddress(0, index)][0], 2)
@@ -84,13 +87,13 @@ func TestCopyLeavesOnlyACorruptBlockInThePool(t *testing.T) {
 	if err := f.CopyChanges(1, wholeUnit, nil); err == nil {
 		t.Fatal("the copy of a corrupt block has succeeded")
 	}
-	require.Equal(t, f.countPoolBlocks(1), 1)
+	require.Equal(t, f.countPoolBlocks(), 1)
 	if f.Read(newBlock(0), getAddress(1, 1)) == nil {
 		t.Fatal("the corrupt block has become readable")
 	}
 	f.writeValue(1, 1, 2)
 	require.NoError(t, f.CopyChanges(1, wholeUnit, nil))
-	require.Equal(t, f.countPoolBlocks(1), 0)
+	require.Equal(t, f.countPoolBlocks(), 0)
 	f.expectValue(1, 1, 2)
 	f.expectValue(1, 2, 1)
 }
@@ -111,4 +114,22 @@ func TestSpareAreaExcludesUsedBlocks(t *testing.T) {
 	for index := range uint64(8) {
 		f.expectValue(1, index, 1+index)
 	}
+}
+
+func TestCopyKeepsItsProgressAtItsDeadline(t *testing.T) {
+	f, _ := newMemoryFixture(t, 0)
+	f.tuning.MaxCopyTime = -time.Second
+	f.reopen()
+	f.setLayer(1, 0, base.LayerLive)
+	const regionCount = memoryUnitSize / regionSize
+	for region := range uint64(regionCount) {
+		f.writeValue(1, region*blocksPerRegion, 1)
+	}
+	for remainingCount := uint64(regionCount - 1); remainingCount > 0; remainingCount-- {
+		require.ErrorIs(t, f.CopyChanges(1, wholeUnit, nil), layer.ErrIncomplete)
+		require.Equal(t, f.countPoolBlocks(), remainingCount)
+	}
+	require.NoError(t, f.CopyChanges(1, wholeUnit, nil))
+	require.Equal(t, f.countPoolBlocks(), 0)
+	f.expectValue(1, 0, 1)
 }

@@ -23,6 +23,8 @@ var (
 	ErrConflict = errors.New("command contradicts the layer table")
 	// ErrCorrupt is a medium error.
 	ErrCorrupt = errors.New("layer metadata is corrupt")
+	// ErrIncomplete is reported as scsi.SenseLayerCopyIncomplete.
+	ErrIncomplete = errors.New("the copy has made progress, and must be repeated")
 	// ErrClosed is the result of a call that Close has ended.
 	ErrClosed = errors.New("layer volume is closed")
 )
@@ -61,7 +63,7 @@ type Volume interface {
 	RemoveLayer(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
 	// CopyHome moves a layer's content of ranges to home. It refuses content that the layer inherits from the pool.
 	CopyHome(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
-	// CopyChanges is CopyHome for only the blocks that the layer does not read from home. It adds no page.
+	// CopyChanges is CopyHome for only the blocks that the layer does not read from home. It adds no page, and may end with ErrIncomplete.
 	CopyChanges(handle base.LayerHandle, ranges []base.DeviceRange, checkAbort AbortCheck) error
 	// CompareLayers returns the runs of extent that two layers read from different blocks. Either may be base.PlainHandle.
 	CompareLayers(a, b base.LayerHandle, extent base.DeviceRange, checkAbort AbortCheck) ([]base.DeviceRange, error)

@@ -1,4 +1,4 @@
-# Slow disk never finishes snapshot cleanup (open)
+# Slow disk never finishes snapshot cleanup
 
 Found by a model tester. Release 0.4.0 has it too.
 
@@ -8,4 +8,8 @@ Found by a model tester. Release 0.4.0 has it too.
 
 **Cause.** `homeCopy.runPass` copies all regions of a command before it updates any page, so an abort loses the whole pass. A command is bounded by its bytes, and not by its runs.
 
-**Test.** The script `slow_disk_never_finishes_snapshot_cleanup`.
+**Fix.** From cluster version 8, a COPY CHANGES commits what it has copied after 3 s, and ends with a status for which the leader repeats it.
+
+**Cost.** A flush every 3 s of a long copy.
+
+**Test.** `TestCopyKeepsItsProgressAtItsDeadline`, and the script `slow_disk_never_finishes_snapshot_cleanup`.
