@@ -158,10 +158,11 @@ func (c *connection) OpenDevice(ctx context.Context, name string) (nbd.Device, e
 	c.opened, err = c.server.attachments.addConnection(openRequest{key, c, options})
 	if errors.Is(err, client.ErrInUse) && options.RequireConsistentReads {
 		return nil, fmt.Errorf("image %q is being written, so a copy would be inconsistent; "+
-			"copy a snapshot (see 'fencefs snapshot create'), stop its writer (see 'fencefs image info'), or read it anyway with the export name %q", key.Image, key.Image+tagSeparator+string(RoleReadOnly))
+			"copy a snapshot (see 'fencefs snapshot create'), stop its writer (see 'fencefs image info'), or read it anyway with the export name %q. "+
+			"After a failed 'fencefs image import-diff', roll it back instead", key.Image, key.Image+tagSeparator+string(RoleReadOnly))
 	}
 	if errors.Is(err, client.ErrInUse) && options.ReadOnly {
-		return nil, fmt.Errorf("'fencefs image import-diff' is writing image %q; wait for it or, if it was killed, roll the image back: %w", key.Image, err)
+		return nil, fmt.Errorf("'fencefs image import-diff' is writing image %q; wait for it or, if it has failed, roll the image back: %w", key.Image, err)
 	}
 	if lost := c.server.attachments.findAttachment(key); err != nil && c.peer.isSystemQEMU && lost != nil && lost.isLostBy(err) {
 		lost.logFailure("cannot resume an NBD disk; its requests fail", err)

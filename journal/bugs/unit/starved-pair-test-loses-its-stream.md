@@ -8,4 +8,4 @@ A run of CI under the race detector, at a load of 200, showed it once.
 
 **Fix.** Their replicas set `IgnoresSilence`. No assertion has changed.
 
-**Test.** Silence stays covered by the tests of package `stream`, by `TestPrimaryContinuesAloneOnlyInANewEpoch` and by `test/faults`.
+**Test.** A second model checked that other tests still fail without the detection of silence, and without heartbeats.
