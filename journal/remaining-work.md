@@ -10,7 +10,7 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## Losses without an attempt
 
-The fault model's entries on a request that outlives its source and on a ring sector with two blocks may have remedies. Neither was attempted.
+The fault model's entry on a ring sector with two blocks may have a remedy, a third copy of the table. It was not attempted.
 
 A running host could expose a restore that has found only removed units, by its receipt of a unit that the metadata lacks. The leader could then stop as it does for old metadata. That is not built, for two reasons.
 The receipt's key depends on the unit's designator, which the host does not send, so any host could stop the cluster. And an exact restore can lack a unit too, since `unit add` succeeds without an archive, so the stop needs an override.
@@ -21,11 +21,16 @@ Model testers saw or read these, and had no time to script them.
 
 - A failed `LogInAhead` is repeated only by a request.
 - In one rolling upgrade, an image with 4 KiB extents on a host without direct I/O took 40 s to recover from a unit's kill. It may have been only a backlog.
-- `image diff` of 0.4.0 hung at cluster version 8, instead of failing.
+- A repair was not repeated for a read that came 75 ms after its pair had synchronized. A flipped bit near the end of Pebble's log passes as a torn tail. `status` is healthy while all servers' disks are full.
+- `confirmEpoch` and `verifyLog` have fixed timeouts, which slow witnesses could always exceed.
+- `image clone` fails at once during a relocation. `import-diff` onto a draining unit fails only after it has applied its stream. A restore from a backup says that a deleted clone keeps its newest writes.
+- A failed probe of a restore unregisters its key, which might hide a target's restart. A refused `Truncate` invalidates a recorded handoff.
+- Three refused block jobs on sparse qcow2 with 4 KiB clusters kept their data, but `qemu-img check` found the image unclean.
 - Once in 96 faults, a guest that started 4 ms after its predecessor was killed got a read-only disk. The logs suggest that the predecessor had not exited.
 
-Most new Go tests of the idle users and of the restore were not run on the code before their fixes; their scripts were. No model tester has attacked the healing fixes, `listParentUnits`, the restore without an archive, or the agent's wait for a close at SIGTERM.
-Nor has one attacked the destaging of a write whose successor lacks its checksum, or the block-job guard's latest rules for qcow2 and for resent zeroings. The repair of one flipped bit, the probe after a silent abort and the repeated heartbeats were only read.
+Most new Go tests of the idle users and of the restore were not run on the code before their fixes; their scripts were.
+A model tester has only read the restore's probe, the restore without an archive, the repair of one flipped bit, the repeated heartbeats, elections on slow disks, forced commands beside snapshots, `unit add-replica` of a slot,
+the refusal of a truncation, a snapshot's vhost-user socket, the paused keeper, the guard against formatting, and re-added servers. The model of the in-sync sets lacks a lone primary's verification of the log.
 
 ## The wait for the writers
 

@@ -8,7 +8,7 @@
 |---|---|
 | The requirements want every unit to preempt before a reissue; the manual only those in service | Open, and now a known issue. A unit out of service delays only its own ranges, since a dead one would otherwise stall every takeover |
 | A reverted server heals "in any combination"; some cases need a restore | Open. The promise and the fault model link to those cases |
-| An old disk never gives old data; some rollbacks pass | The restore's case is fixed. The promise links to the one without a witness, and to the one just after a zeroing |
+| An old disk never gives old data; some rollbacks pass | The restore's case, and the one just after a zeroing, are fixed. The promise links to the one without a witness |
 | Only lost ownership or data fails a handle; so do a host's removal and the guard against block jobs | A removal is lost ownership, and the promise says so. The guard's false refusals are open, and linked |
 | An allocated range stays writable; a first overwrite after a snapshot needs space on its unit | Open, and now a known issue. It needs overwrites that can spill to another unit |
 | I/O continues without a server; a restarted or promoted unit refuses logins | Open. The promise links to that wait |
