@@ -35,9 +35,10 @@ def main(is_control: bool) -> bool:
         if "--delete" in sys.argv:
             cluster.run_command("snapshot", "delete", "vm@b")
         guest = cluster.connect_export("host0", "vm", 30)
-        results = [read_with_timeout(guest, 4096, offset, 30) for offset in (0, IMAGE_SIZE - EXTENT_SIZE) if guest]
-        print("reads:", [result for result, _ in results], cluster.query_json("status")["warnings"])
-        return [data for _, data in results] != [b"a" * 4096, bytes(4096)]
+        expected_blocks = {0: b"a" * 4096, IMAGE_SIZE - EXTENT_SIZE: bytes(4096)}
+        is_readable = guest and all(read_with_timeout(guest, 4096, offset, 30)[1] == data for offset, data in expected_blocks.items())
+        print("the image has the snapshot's data:", is_readable, cluster.query_json("status")["warnings"])
+        return not is_readable
 
 
 run_main(main)
