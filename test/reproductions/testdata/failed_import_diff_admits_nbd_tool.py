@@ -5,7 +5,6 @@ Steps: "base" equals its snapshot "v1". import-diff gets three quarters of the s
 qemu-img then copies the export "base".
 Expected: it fails until the rollback, or returns one snapshot's data. --control uses the export "base//readonly".
 """
-import os
 import subprocess
 from pathlib import Path
 
@@ -18,13 +17,7 @@ IMAGE_SIZE = 32 * MIB
 
 def main(is_control: bool) -> bool:
     with SnapshotCluster("--servers=1", "--units=1", "--hosts=1", "--unit-size=1GiB") as cluster:
-        cluster.run_command("image", "create", "source", f"--size={IMAGE_SIZE}")
-        versions = {name: os.urandom(IMAGE_SIZE) for name in ("v1", "v2")}
-        for name, data in versions.items():
-            cluster.write_image("source", data)
-            cluster.run_command("snapshot", "create", f"source@{name}")
-        cluster.run_with_input(cluster.capture_output("image", "export-diff", "source@v1", "-"), "image", "import-diff", "-", "base").check_returncode()
-        stream = cluster.capture_output("image", "export-diff", "--from-snap", "v1", "source@v2", "-")
+        versions, stream = cluster.prepare_difference(IMAGE_SIZE)
         assert cluster.run_with_input(stream[:len(stream) * 3 // 4], "image", "import-diff", "-", "base").returncode
         assert cluster.run_with_input(b"", "image", "export", "base", "-").returncode
 

@@ -6,7 +6,6 @@ as an overlay's backing file would, and reads. import-diff gets the rest, and th
 Expected: the open or the import is refused, or both reads return one snapshot's data. --control opens the export before the import, which is then refused.
 """
 import contextlib
-import os
 import subprocess
 
 import nbd
@@ -19,13 +18,7 @@ IMAGE_SIZE = 32 * MIB
 
 def main(is_control: bool) -> bool:
     with SnapshotCluster("--servers=1", "--units=1", "--hosts=1", "--unit-size=1GiB") as cluster:
-        cluster.run_command("image", "create", "source", f"--size={IMAGE_SIZE}")
-        versions = {name: os.urandom(IMAGE_SIZE) for name in ("v1", "v2")}
-        for name, data in versions.items():
-            cluster.write_image("source", data)
-            cluster.run_command("snapshot", "create", f"source@{name}")
-        cluster.run_with_input(cluster.capture_output("image", "export-diff", "source@v1", "-"), "image", "import-diff", "-", "base").check_returncode()
-        stream = cluster.capture_output("image", "export-diff", "--from-snap", "v1", "source@v2", "-")
+        versions, stream = cluster.prepare_difference(IMAGE_SIZE)
         reader = cluster.connect_export("host0", "base//readonly") if is_control else None
         importer = subprocess.Popen([BINARY, "image", "import-diff", "-", "base"], stdin=subprocess.PIPE, env=dict(ENVIRONMENT, FENCEFS_CONFIG=cluster.admin_config))
         cluster.children.append(importer)

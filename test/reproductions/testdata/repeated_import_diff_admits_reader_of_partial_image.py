@@ -5,7 +5,6 @@ Steps: "base" equals its snapshot "v1". import-diff gets half of the stream from
 The operator repeats the import, which is refused because the image differs from "v1". 'image export' then reads "base".
 Expected: the export fails until the rollback, or returns one snapshot's data. --control leaves out the repetition.
 """
-import os
 import subprocess
 
 from cluster import BINARY, MIB, wait_until
@@ -17,13 +16,7 @@ IMAGE_SIZE = 32 * MIB
 
 def main(is_control: bool) -> bool:
     with SnapshotCluster("--servers=1", "--units=1", "--hosts=1", "--unit-size=1GiB") as cluster:
-        cluster.run_command("image", "create", "source", f"--size={IMAGE_SIZE}")
-        versions = {name: os.urandom(IMAGE_SIZE) for name in ("v1", "v2")}
-        for name, data in versions.items():
-            cluster.write_image("source", data)
-            cluster.run_command("snapshot", "create", f"source@{name}")
-        cluster.run_with_input(cluster.capture_output("image", "export-diff", "source@v1", "-"), "image", "import-diff", "-", "base").check_returncode()
-        stream = cluster.capture_output("image", "export-diff", "--from-snap", "v1", "source@v2", "-")
+        versions, stream = cluster.prepare_difference(IMAGE_SIZE)
         importer = subprocess.Popen([BINARY, "image", "import-diff", "-", "base"], stdin=subprocess.PIPE, env=cluster.get_environment())
         cluster.children.append(importer)
         importer.stdin.write(stream[:len(stream) * 3 // 4])
