@@ -78,3 +78,13 @@ Load alone failed none of them. The pauses, and five runs of each small package,
 `TestPairMatchesItsModel` and the scripts that revert a table still have random keys, so a tag can collide there. None has.
 `TestRepairRejectsAnOutdatedCopyWithTheSameCRC` failed once beside other load, when its package took 167 s instead of 25 s, and a replica was silent for 1.2 s.
 All of CI's test processes and compilers share one autogroup of the scheduler, while each daemon has its own. `go test -exec setsid` should lessen that starvation, and is untried.
+
+## Repeated runs of the scripts
+
+Each script now has its own session, and so its own autogroup. Before, it shared one with CI's compilers and tests, and so did the daemons that it restarts.
+Reading the scripts found two races, neither of which has failed a run:
+
+| Scripts | Race | Change |
+|---|---|---|
+| Three that plug a disk into a guest | They opened it as soon as its node existed, which Linux creates first | `wait_for_disk` |
+| Four that need `unit0a` as the primary | They asserted that role, which a pair can hand over | `make_primary` |

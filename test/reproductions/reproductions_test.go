@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/require"
@@ -131,6 +132,7 @@ func runIsolated(t *testing.T, arguments ...string) outcome {
 	wrapper := []string{"--net", "--mount", filepath.Join(directory, "isolate.sh"), mountPoint, "timeout", scriptTimeout}
 	command := exec.Command("unshare", append(wrapper, arguments...)...)
 	command.Dir, command.Stdout, command.Stderr = "../..", logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // In this session's autogroup, a script would starve beside CI's compilers and tests.
 	command.Env = append(command.Environ(), "PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+directory+":"+filepath.Join(directory, "kernel"))
 	runError := command.Run()
 	require.NoError(t, logFile.Close())

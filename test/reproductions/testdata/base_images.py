@@ -25,8 +25,8 @@ def unplug_only_disk(machine: Machine, name: str) -> None:
 
 
 def read_first_line(machine: Machine, device: str = "/dev/vda") -> str:
-    """Linux creates the device node before it can be opened."""
-    return machine.run_script(f"until head -c 0 {device} 2> /dev/null; do sleep 0.1; done; dd if={device} bs=512 count=1 iflag=direct status=none | head -n 1", 45)
+    machine.wait_for_disk(device)
+    return machine.run_script(f"dd if={device} bs=512 count=1 iflag=direct status=none | head -n 1", 45)
 
 
 def restart_agent(cluster: GuestCluster) -> None:

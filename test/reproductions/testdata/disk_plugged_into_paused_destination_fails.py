@@ -23,7 +23,7 @@ def format_disks(cluster, host):
 
 
 def write_disk(guest):
-    assert wait_until(lambda: DEVICE_NAME in guest.run_script("ls /dev"), 30)
+    guest.wait_for_disk(f"/dev/{DEVICE_NAME}")
     return guest.run_script(WRITE_SCRIPT)
 
 

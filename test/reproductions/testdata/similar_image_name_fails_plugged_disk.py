@@ -15,7 +15,7 @@ WRITE_SCRIPT = "dd if=/dev/zero of=/dev/vdb bs=4096 count=1 oflag=direct 2> /dev
 
 
 def write_disk(guest):
-    assert wait_until(lambda: "vdb" in guest.run_script("ls /dev"), 30)
+    guest.wait_for_disk("/dev/vdb")
     return guest.run_script(WRITE_SCRIPT)
 
 
