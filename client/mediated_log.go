@@ -112,7 +112,7 @@ func (n *inode) saveMediatedLog(request *Request) (err error) {
 }
 
 // writeLogThroughServer durably applies all records, in order. If a unit or the
-// pool does not accept one, the error wraps ErrWriteRejected.
+// pool does not accept one, the error wraps ErrWriteRejected. It is also transient while that space is being freed.
 func (n *inode) writeLogThroughServer(file *File) error {
 	n.waitForDeallocation()
 	var options nfsclient.MutationOptions
@@ -123,7 +123,7 @@ func (n *inode) writeLogThroughServer(file *File) error {
 	if isServerRejection(err) { // A later record may replace the block that failed.
 		err = n.writeRecordsThroughServer(file, slices.Values(n.log.ListLiveRecords(file.isImage())), options)
 	}
-	if isServerRejection(err) {
+	if isServerRejection(err) || nfsclient.HasStatus(err, nfs.StatusSpaceReturning) {
 		return fmt.Errorf("%w: %w", ErrWriteRejected, err)
 	}
 	return err

@@ -18,7 +18,7 @@ import (
 // it would let a repeated sync succeed without it. So the records stay in the log,
 // which becomes a mediated one, and IsRejected holds. Until the server has saved them:
 //
-//   - A sync tries them again, and fails with the rejection.
+//   - A sync tries them again, and fails with the rejection. While the leader is freeing space for them, it repeats that instead.
 //   - A mutation goes through the server at once, so it gets its own result and
 //     the log does not grow. It removes what it overwrites from the log.
 //   - A read of their ranges by their own File gets their data, once the server has confirmed
@@ -54,11 +54,17 @@ func (n *inode) invalidateAllExtents() {
 	n.cancelBackgroundWork()
 }
 
-// keepRejectedRecords ends a recovery whose replay was rejected, and fails the pending syncs.
+// keepRejectedRecords ends a recovery whose replay was rejected, and fails the pending syncs unless cause is transient.
 func (n *inode) keepRejectedRecords(cause error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.completeAll(n.log.DropBatches(), cause)
+	if waiters := n.log.DropBatches(); retry.IsTransient(cause) {
+		for _, request := range slices.Backward(waiters) {
+			n.waiting.pushFront(request)
+		}
+	} else {
+		n.completeAll(waiters, cause)
+	}
 	n.log.EndRecovery()
 	n.size = max(n.size, n.log.GetDataEnd()) // After a restart, nothing else knows how far they extend the file.
 	n.recordRejection(cause)
@@ -84,7 +90,7 @@ func (n *inode) resolveRejection(request *Request) error {
 	switch {
 	case request == nil && !hasRecall:
 		return nil
-	case request != nil && request.Operation != operationClose:
+	case request != nil && (request.Operation != operationClose || retry.IsTransient(cause)):
 		return cause
 	case isReading:
 		return retry.ErrTransient

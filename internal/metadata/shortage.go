@@ -25,7 +25,7 @@ func (s *State) getShortageError() error {
 	}
 	if s.GetClusterVersion() >= base.ClusterVersion8 {
 		for id := range s.layerCleanups.All() {
-			if s.canCleanUp(id) {
+			if s.areInService(s.listCleanupUnits(id)) {
 				return ErrCleanupSpacePending
 			}
 		}
@@ -33,13 +33,24 @@ func (s *State) getShortageError() error {
 	return ErrNoSpace
 }
 
-// canCleanUp reports whether the cleanup of a file's layers can end without the return of a unit.
-func (s *State) canCleanUp(id base.FileID) bool {
+// ListFilesFreeingSpace returns the files whose reclaim or cleanup may free space on one of units, and can end without the return of a unit.
+func (s *State) ListFilesFreeingSpace(units []base.UnitID) []base.FileID {
+	return slices.DeleteFunc(append(s.deletedFiles.Keys(), s.layerCleanups.Keys()...), func(id base.FileID) bool {
+		used := s.listCleanupUnits(id)
+		if deleted, isDeleted := s.deletedFiles.Get(id); isDeleted { // The layer of a snapshot belongs to its image.
+			used = append(used, s.listStorageUnits(deleted)...)
+		}
+		return !s.areInService(used) || !slices.ContainsFunc(used, func(unit base.UnitID) bool { return slices.Contains(units, unit) })
+	})
+}
+
+// listCleanupUnits returns the units of the extents and the layers of a file, some of them repeatedly.
+func (s *State) listCleanupUnits(id base.FileID) []base.UnitID {
 	units := s.usage.Keys(id)
 	for _, layer := range s.ListLayers(id) {
 		units = append(units, layer.ListUnits()...)
 	}
-	return s.areInService(units)
+	return units
 }
 
 func (s *State) areInService(units []base.UnitID) bool {

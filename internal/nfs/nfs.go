@@ -27,6 +27,10 @@ const (
 // MaxIOSize is the maxread and maxwrite attribute, in bytes.
 const MaxIOSize = 1 << 20
 
+// StatusSpaceReturning rejects a fencefs client's change of an image for lack of space that is being freed. The client repeats it,
+// and meanwhile answers recalls as after NFS4ERR_NOSPC. The server has no quota, so this status has no other use.
+const StatusSpaceReturning = nfsv4.NFS4ERR_DQUOT
+
 // Error is an NFS status other than NFS4_OK.
 type Error nfsv4.Nfsstat4
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/buildbarn/go-xdr/pkg/protocols/nfsv4"
 
+	"github.com/fencefs/fencefs/internal/nfs"
 	"github.com/fencefs/fencefs/internal/nfs/companion"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 	"github.com/fencefs/fencefs/internal/wait"
@@ -32,7 +33,7 @@ func IsTransient(err error) bool {
 	return slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) ||
 		IsRevocation(err) ||
 		nfsclient.HasStatus(err, nfsv4.NFS4ERR_DELAY, nfsv4.NFS4ERR_GRACE, nfsv4.NFS4ERR_OLD_STATEID,
-			nfsv4.NFS4ERR_LAYOUTTRYLATER, nfsv4.NFS4ERR_RECALLCONFLICT, nfsv4.NFS4ERR_RETURNCONFLICT)
+			nfsv4.NFS4ERR_LAYOUTTRYLATER, nfsv4.NFS4ERR_RECALLCONFLICT, nfsv4.NFS4ERR_RETURNCONFLICT, nfs.StatusSpaceReturning)
 }
 
 const (

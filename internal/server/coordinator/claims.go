@@ -18,7 +18,7 @@ import (
 // runAttempt runs a.attempt under its hold, and restores those claims if it fails.
 func (c *Coordinator) runAttempt(a *access) error {
 	a.restorableClaims.Ranges = nil
-	err := c.resolveShortage(a.attempt())
+	err := c.resolveShortage(a, a.attempt())
 	if err != nil && len(a.restorableClaims.Ranges) > 0 {
 		c.logFailure("cannot restore the claims that a failed write has broken", c.restoreClaims(a), "file", a.file)
 	}

@@ -35,7 +35,7 @@ func (c *Coordinator) cleanUpLayers(ctx context.Context) {
 		c.View(func(state *metadata.State) { files = state.ListLayerCleanups() })
 		for _, id := range files {
 			cleanup := &layerCleanup{Coordinator: c, file: id}
-			c.Units.Jobs.Add(cleanupJob, fmt.Sprint("file ", id), cleanup.runStep)
+			c.Units.Jobs.Add(cleanupJob, formatFileSubject(id), cleanup.runStep)
 		}
 		wait.Sleep(ctx, reclaimInterval)
 	}

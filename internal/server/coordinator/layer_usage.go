@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -37,16 +35,6 @@ func (c *Coordinator) checkRelocationFits(command metadata.BeginRelocation) erro
 	poolBytes, err := c.MeasureLayers(demand.Sources)
 	if err == nil {
 		c.View(func(state *metadata.State) { err = state.CheckRelocationFits(demand, poolBytes) })
-	}
-	return err
-}
-
-// resolveShortage ends the wait for cleanups that all fail, since they return no space.
-func (c *Coordinator) resolveShortage(err error) error {
-	if errors.Is(err, metadata.ErrCleanupSpacePending) {
-		if cleanups := c.Units.Jobs.GetStatistics()[cleanupJob.Name]; cleanups.FailingCount > 0 && cleanups.FailingCount == cleanups.JobCount {
-			return fmt.Errorf("%w, and the cleanup of deleted snapshots or clones is failing", metadata.ErrNoSpace)
-		}
 	}
 	return err
 }

@@ -82,7 +82,7 @@ func (c *Coordinator) runWrite(a *access, recordCounters units.CounterRecorder, 
 	if a.Origin == nil {
 		return c.Units.RunFileWrite(recordCounters, operation)
 	}
-	return c.Units.RunFileWrite(recordCounters, func(ctx context.Context, sessions extentio.Sessions) error {
+	afterPing := func(ctx context.Context, sessions extentio.Sessions) error {
 		return operation(ctx, func(ctx context.Context, id base.UnitID) (*initiator.Session, error) {
 			session, err := sessions(ctx, id)
 			if err == nil {
@@ -93,5 +93,6 @@ func (c *Coordinator) runWrite(a *access, recordCounters units.CounterRecorder, 
 			}
 			return session, nil
 		})
-	})
+	}
+	return c.runUnlessFull(a, func() error { return c.Units.RunFileWrite(recordCounters, afterPing) })
 }

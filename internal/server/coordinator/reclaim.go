@@ -32,7 +32,7 @@ func (c *Coordinator) reclaimFiles(ctx context.Context) {
 			files = slices.DeleteFunc(state.ListDeletedFiles(), state.IsStorageOutOfService)
 		})
 		for _, id := range files {
-			c.Units.Jobs.Add(reclaimJob, fmt.Sprint("file ", id), func(ctx context.Context) (jobs.Progress, error) {
+			c.Units.Jobs.Add(reclaimJob, formatFileSubject(id), func(ctx context.Context) (jobs.Progress, error) {
 				isDone, err := ProposeExclusive(ctx, c, "deletion", id, metadata.ReclaimFile{File: id})
 				if errors.Is(err, ErrDelay) {
 					err = fmt.Errorf("%w by a layout or a relocation", err)

@@ -34,6 +34,7 @@ var commonStatuses = statusTable{
 	{metadata.ErrTooManyLinks, nfsv4.NFS4ERR_MLINK},
 	{metadata.ErrInvalid, nfsv4.NFS4ERR_INVAL},
 	{metadata.ErrFileTooLarge, nfsv4.NFS4ERR_FBIG},
+	{coordinator.ErrSpaceReturning, nfs.StatusSpaceReturning},
 	{metadata.ErrNoSpace, nfsv4.NFS4ERR_NOSPC},
 	{metadata.ErrLimit, nfsv4.NFS4ERR_NOSPC},
 	{metadata.ErrInUse, nfsv4.NFS4ERR_FILE_OPEN},

@@ -11,6 +11,7 @@ import (
 	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/server/metastore"
+	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/wait"
 )
 
@@ -40,24 +41,52 @@ func findPoolLimit(state *metadata.State, id base.UnitID) *uint64 {
 	return new(state.GetUnitSpace(id).GetPoolLimit())
 }
 
+// findPoolLimitReceiver returns the serving primary and its present limit, or nil if it cannot get one.
+func (l *link) findPoolLimitReceiver(unit metadata.Unit) (primary *replica, status *control.Status, limitBytes uint64) {
+	var limit *uint64
+	l.leader.View(func(state *metadata.State) { limit = findPoolLimit(state, l.id) })
+	if primary = l.findServingPrimary(unit); limit == nil || primary == nil {
+		return nil, nil, 0
+	}
+	if status = primary.getStatus(); status == nil || status.SupportedVersion < base.ClusterVersion8 {
+		return nil, nil, 0
+	}
+	return primary, status, *limit
+}
+
 // keepPoolLimit tells the primary how much space the extents leave. It tolerates no limit that is too low.
 func (l *link) keepPoolLimit(ctx context.Context) {
 	l.runSteps(ctx, func(unit metadata.Unit, _ bool) {
-		var limit *uint64
-		l.leader.View(func(state *metadata.State) { limit = findPoolLimit(state, l.id) })
-		primary := l.findServingPrimary(unit)
-		if limit == nil || primary == nil {
+		primary, status, limit := l.findPoolLimitReceiver(unit)
+		if primary == nil {
 			return
 		}
-		status := primary.getStatus()
-		if status == nil || status.SupportedVersion < base.ClusterVersion8 {
-			return
-		}
-		if known := status.PoolLimit; known == nil || *known < *limit || *known > *limit+computeTolerance(*limit, status.PoolBytes) {
-			l.logFailure(ctx, "cannot set the limit of the layer pool", primary.client.SetPoolLimit(ctx, *limit))
+		if known := status.PoolLimit; known == nil || *known < limit || *known > limit+computeTolerance(limit, status.PoolBytes) {
+			l.logFailure(ctx, "cannot set the limit of the layer pool", l.sendPoolLimit(ctx))
 			wait.Sleep(ctx, pollInterval) // The next status shows the result.
 		}
 	})
+}
+
+// SendPoolLimits gives the primaries of ids their present limits, without waiting for a status.
+func (m *Manager) SendPoolLimits(ids []base.UnitID) error {
+	return m.runOnLinks(ids, func(l *link) error { return l.sendPoolLimit(l.leader.Context()) })
+}
+
+// sendPoolLimit computes the limit under poolLimitLock, so that an older one does not replace a newer one.
+func (l *link) sendPoolLimit(ctx context.Context) error {
+	if err := l.poolLimitLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.poolLimitLock.Release(1)
+	unit, _, err := l.getUnit(l.id)
+	if err != nil {
+		return err
+	}
+	if primary, _, limit := l.findPoolLimitReceiver(unit); primary != nil {
+		return primary.client.SetPoolLimit(ctx, limit)
+	}
+	return nil
 }
 
 // keepPoolSize makes the allocator count the pool, with at most one command in each pollInterval.
@@ -85,10 +114,15 @@ func (l *link) keepPoolSize(ctx context.Context) {
 
 // RecordPoolSizes makes the allocator count the present size of the pool on each of ids.
 func (m *Manager) RecordPoolSizes(ids []base.UnitID) error {
+	return m.runOnLinks(ids, (*link).recordPoolSize)
+}
+
+// runOnLinks calls run concurrently for those of ids that have a link.
+func (m *Manager) runOnLinks(ids []base.UnitID, run func(*link) error) error {
 	var group errgroup.Group
 	for _, id := range ids {
 		if l, found := m.links.find(id); found {
-			group.Go(l.recordPoolSize)
+			group.Go(func() error { return run(l) })
 		}
 	}
 	return group.Wait()

@@ -51,8 +51,8 @@ type link struct {
 	labeledLog atomic.Pointer[archive.Log]
 	// slotLock guards the blocks after the allocatable space: the label, the stamps and the reuse log.
 	slotLock *semaphore.Weighted
-	// poolLock serializes recordPoolSize.
-	poolLock *semaphore.Weighted
+	// poolLock serializes recordPoolSize, and poolLimitLock serializes sendPoolLimit.
+	poolLock, poolLimitLock *semaphore.Weighted
 	// startedStampCount numbers the stamps of a third-party unit. slotLock guards loggedStampNumber, that of the last one in the log.
 	startedStampCount atomic.Uint64
 	loggedStampNumber uint64
@@ -89,6 +89,7 @@ func (m *Manager) newLink(id base.UnitID) *link {
 		swaps:         newSwapQueue(),
 		slotLock:      semaphore.NewWeighted(1),
 		poolLock:      semaphore.NewWeighted(1),
+		poolLimitLock: semaphore.NewWeighted(1),
 		receiptSigner: m.config.deriveReceiptKey(unit).NewSigner(),
 	}
 	l.reuseLog = m.ReuseLogs.NewWriter(id, reuseLink{l}, mapDevice(id), l.slotLock)

@@ -8,6 +8,6 @@ A model tester found it in 0.4.0.
 
 **Fix.** From cluster version 8, an allocation waits while a cleanup can run on units in service. The cleanup records the pools' sizes before it ends. A corrupt page can stop a cleanup indefinitely, so the leader returns `ENOSPC` while all cleanups are failing.
 
-**Cost.** In a full pool, `ENOSPC` comes only after the running cleanups, even if those free nothing. First overwrites after a snapshot do not wait: the unit refuses them until the space has returned.
+**Cost.** In a full pool, `ENOSPC` comes only after the running cleanups, even if those free nothing.
 
 **Test.** `TestShortageIsTemporaryUntilTheLayersOfADeletedCloneAreRemoved`, and the script `clone_deletion_gives_false_enospc`.
