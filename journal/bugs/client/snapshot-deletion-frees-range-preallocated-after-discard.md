@@ -1,0 +1,9 @@
+# A snapshot's deletion frees a range that was preallocated after a discard (open)
+
+A model tester found it in a run with random zeroings and snapshots. Release 0.4.0 freed every preallocated range.
+
+**Symptom.** After a snapshot, a guest discarded its image, read it, and zeroed it with NO_HOLE. The snapshot's deletion freed all of it.
+
+**Cause.** `recordLayeredDiscards` sees only cached extents, and the snapshot's recall had emptied the cache. The read fetched them again, so the allocation did not reach the server, which kept its record of the discard.
+
+**Test.** The script `snapshot_deletion_frees_range_preallocated_after_discard`.
