@@ -85,6 +85,9 @@ At a load of 640, a probe that sleeps for 20 ms and computes for 2 ms ran for 30
 | Shared | 17 ms | 239 ms | 293 ms |
 | Its own | 2 ms | 10 ms | 14 ms |
 
+The guests of `test/interop` have their own sessions too. Without either change, `TestLIO` took 707 s at a load of 300-600, and three of its cases missed a timeout.
+With both it passed in 201 s at a load of 500-950. That is one run each.
+
 ## Repeated runs of the scripts
 
 Each script now has its own session, and so its own autogroup. Before, it shared one with CI's compilers and tests, and so did the daemons that it restarts.

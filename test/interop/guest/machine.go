@@ -58,7 +58,8 @@ type Machine struct {
 func Start(t testing.TB, image Image, options Options) *Machine {
 	t.Helper()
 	process := exec.Command(image.architecture.emulator, buildArguments(image, options)...)
-	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// Like each daemon, whose timeouts it has to meet, the guest gets a session and so its own share of the processors.
+	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	console, err := os.Create(filepath.Join(t.TempDir(), "console"))
 	require.NoError(t, err)
 	process.Stdout, process.Stderr = console, console
