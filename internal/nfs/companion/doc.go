@@ -116,7 +116,8 @@
 // extents, and sends LAYOUTRETURN of at least the recalled range. That wait cannot
 // deadlock: while a recall is outstanding, the client's requests on that file do
 // not queue, but fail with NFS4ERR_RECALLCONFLICT, NFS4ERR_DELAY or ERR_DELAY.
-// A recall may arrive more than once.
+// The exception is a replay, which precedes the answer: a REGRANT, or a mutation that names
+// its key, then passes the queue. A recall may arrive more than once.
 //
 // # Fence recovery
 //

@@ -30,7 +30,8 @@ import (
 // it (safety rule 7). It has no hold during that time, so two kinds of access
 // can pass it: reads, and requests inside the sender's own layout, which the
 // sender may have to finish before it can return that layout. So can a stock
-// client's retransmission, to obtain its stored result, and a pending write.
+// client's retransmission, to obtain its stored result, a pending write, and a
+// replay whose sender has a recall to answer.
 
 type accessKind uint8
 
@@ -141,7 +142,7 @@ func (c *Coordinator) queueAccess(ctx context.Context, a *access) error {
 	}
 
 	startTime := time.Now().Add(-a.waitTime)
-	if a.kind != accessRead && !c.isInsideOwnLayout(a) && !c.hasPendingWrite(a) {
+	if a.kind != accessRead && !w.isRecalledReplay && !c.isInsideOwnLayout(a) && !c.hasPendingWrite(a) {
 		position := rangelock.Lock[string]{File: a.file, Range: a.required, IsExclusive: a.kind != accessReadLayout}
 		if err := c.queue.Acquire(ctx, &position); err != nil {
 			return err
@@ -243,6 +244,12 @@ func (c *Coordinator) isBlocked(err error) bool {
 
 func (c *Coordinator) mayPassQueue(a *access) bool {
 	return a.kind == accessRead || !c.hasContention(a.file) || c.isInsideOwnLayout(a) || c.isLoggedStockRequest(a.Request)
+}
+
+// isReplay reports whether a is a regrant of an ordinary file's range, or a mutation under such regrants.
+// Its sender answers no recall until the whole replay has ended, and needs only blocks that no other writer holds.
+func (a *access) isReplay() bool {
+	return a.Attachment == 0 && (a.Resume || a.kind == accessModify && a.Key != 0)
 }
 
 func (c *Coordinator) isInsideOwnLayout(a *access) bool {

@@ -34,7 +34,9 @@ type waiter struct {
 	cancel context.CancelCauseFunc
 	// yieldsToRecall marks a request whose sender answers no recall before it has the reply.
 	yieldsToRecall bool
-	reason         error // Why the last attempt was blocked. Guarded like the contention.
+	// isRecalledReplay marks a replay that neither yields nor queues, because the queue may be waiting for its end.
+	isRecalledReplay bool
+	reason           error // Why the last attempt was blocked. Guarded like the contention.
 }
 
 func (c *Coordinator) lockShard(id base.FileID) *contentionShard {
@@ -76,7 +78,8 @@ func (c *Coordinator) hasWaiters(id base.FileID) (hasWaiters bool) {
 func (c *Coordinator) addWaiter(ctx context.Context, a *access) (context.Context, *waiter) {
 	client, _ := c.GetClient(a.Client)
 	isLayoutRequest := a.kind == accessReadLayout || a.kind == accessWriteLayout
-	w := &waiter{access: a, wake: make(chan struct{}, 1), yieldsToRecall: isLayoutRequest || !client.Stock && !c.hasPendingWrite(a)}
+	w := &waiter{access: a, wake: make(chan struct{}, 1), isRecalledReplay: a.isReplay() && c.hasRecall(a.Client, a.file, base.WholeFile())}
+	w.yieldsToRecall = !w.isRecalledReplay && (isLayoutRequest || !client.Stock && !c.hasPendingWrite(a))
 	ctx, w.cancel = context.WithCancelCause(ctx)
 	c.updateContention(a.file, func(file *contention) {
 		file.waiters = append(file.waiters, w)

@@ -44,7 +44,7 @@ func (c *Coordinator) GetLayout(ctx context.Context, request metadata.RequestID,
 }
 
 func (c *Coordinator) attemptGrant(a *access, command metadata.GetLayout) (metadata.Grant, error) {
-	if c.hasRecall(a.Client, a.file, a.required) {
+	if !a.isReplay() && c.hasRecall(a.Client, a.file, a.required) {
 		return metadata.Grant{}, ErrRecallConflict // RFC 8881 §12.5.5.2.1.3.
 	}
 	isFetch := (command.IncludeHoles || command.SkipAllocation) && (a.kind == accessReadLayout || c.isInsideOwnLayout(a))
