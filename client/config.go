@@ -62,7 +62,8 @@ type Config struct {
 	IsOwnerLive func(ctx context.Context, imageID uint64, owner string) bool
 	// GetOwnerActivity, unless nil, answers File.QuerySources for such a user. It may be called like IsOwnerLive.
 	GetOwnerActivity func(imageID uint64, owner string) Activity
-	// OnFileChange, unless nil, is a hint that the size or the Limits of the open file with that File.ID have changed. It must not block.
+	// OnFileChange, unless nil, is a hint that the size or the Limits of the open file with that File.ID have changed.
+	// It is also called for each open file after the client's session has expired. It must not block.
 	OnFileChange func(id uint64)
 	// DialServer and DialUnit open connections. The default avoids large packets on a path that drops them.
 	DialServer, DialUnit DialFunc

@@ -38,6 +38,7 @@ func (c *Client) replaceRevokedEpochs() {
 		if session := c.sessions.GetEpoch().Server; session != revoked.Server {
 			for _, n := range c.listInodes() {
 				n.reopenUnattachedFiles(session)
+				c.reportFileChange(n.id) // The leader has reported nothing to an expired session.
 			}
 		}
 	}

@@ -249,10 +249,14 @@ func (s serverEvents) GetUsage(ctx context.Context, id base.FileID, owner string
 	return s.client.getUsage(ctx, id, owner)
 }
 
-func (s serverEvents) HandleChange(id base.FileID, owner string) {
-	if notify := s.client.config.OnFileChange; notify != nil {
+func (c *Client) reportFileChange(id base.FileID) {
+	if notify := c.config.OnFileChange; notify != nil {
 		notify(uint64(id))
 	}
+}
+
+func (s serverEvents) HandleChange(id base.FileID, owner string) {
+	s.client.reportFileChange(id)
 	if observer := s.client.findOpenFile(id, owner).getObserver(); observer != nil {
 		observer.HandleResize()
 	}

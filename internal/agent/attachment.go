@@ -158,6 +158,7 @@ func (a *attachment) resumeAndUnlock() {
 		if err == nil && !a.record.IsEnding {
 			go a.resumeGuest()
 		}
+		go a.killRevokedDestination()
 	}
 	a.hasUnreportedStop.Store(false)
 	if a.record.IsEnding {

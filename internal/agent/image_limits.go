@@ -19,6 +19,9 @@ func (t *attachmentTable) handleImageChange(imageID uint64) {
 		if a.imageID == imageID {
 			sendSignal(a.limitRequests)
 			sendSignal(a.sizeRequests)
+			if a.file.Load() != nil { // Otherwise t.cluster may be unset.
+				go a.killRevokedDestination()
+			}
 		}
 	}
 }

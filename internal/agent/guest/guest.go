@@ -108,6 +108,16 @@ func (g Guest) GetView(name string) View {
 	return disk.View
 }
 
+// GetMigrationSource returns the attachment that the writable disk with the given name has joined in a migration of libvirt.
+// It is 0 once the guest is known to have run here.
+func (g Guest) GetMigrationSource(name string) base.AttachmentID {
+	if g.Start != StartMigration || g.Phase == Running {
+		return 0
+	}
+	disk, _ := findDisk(g.Disks, base.GuestDisk{Name: name, IsWritable: true})
+	return disk.Source
+}
+
 // New returns the state of a QEMU that has opened no disk.
 func New(id string, channel Channel, domain Domain) Guest {
 	g := Guest{ID: id, Phase: Restoring, Start: domain.Start.Kind}

@@ -290,3 +290,14 @@ func TestReleaseRecordsOnlyTheSaveOfThatRun(t *testing.T) {
 		}
 	}
 }
+
+func TestMigrationSourceIsKnownOnlyUntilTheGuestRuns(t *testing.T) {
+	for kind, expected := range map[StartKind]base.AttachmentID{StartMigration: 5, StartUnreported: 0} {
+		image := newImage(rootDisk, setLiveMember, func(image *Image) { image.Source = 5 })
+		g, _, err := New("id", ChannelLive, Domain{Start: Start{Kind: kind}}).Admit(nbdRoot, OpenJoining, image)
+		require.NoError(t, err)
+		if before, after := g.FinishLoading().GetMigrationSource("root"), g.RecordRun().GetMigrationSource("root"); before != expected || after != 0 {
+			t.Errorf("start kind %d: the source is %d before the first write and %d after it, expected %d and 0", kind, before, after, expected)
+		}
+	}
+}

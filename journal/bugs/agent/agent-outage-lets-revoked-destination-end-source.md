@@ -1,4 +1,4 @@
-# An agent's outage lets a revoked destination end its source (open for NBD)
+# An agent's outage let a revoked destination end its source
 
 **Found by** a model tester.
 
@@ -8,8 +8,11 @@
 
 **Fix.** `failedDisk.PrepareStart` kills a libvirt destination that has lost a writable image before it has run.
 
-**Why not for NBD.** A raw NBD disk sends nothing at the switchover, so its agent has no reply to withhold. It could kill QEMU when it learns of the revocation,
-but libvirt's hook reports the start before the migration, and nothing reports its end. So that could kill a guest that has long run here without a write to that disk.
-The servers would have to report the revocation's cause, or let a destination without rings join again.
+A raw NBD disk sends nothing at the switchover, so its agent has no reply to withhold. `killRevokedDestination` runs at the agent's start and after each expired session instead.
+Nothing reports the end of a migration, so it requires the evidence that the source which the disk has joined is still a live member: libvirt ends the source of a finished migration.
 
-**Script.** `agent_outage_lets_revoked_destination_end_source`, also with `--nbd`.
+**What remains.** An NBD migration that finishes before the agent returns still loses the guest. Keeping a silent destination would let it take the image much later, from a source that the operator has resumed.
+
+**Cost.** One query for each NBD destination at those times, and at a change of its image's size or limits.
+
+**Test.** `TestMigrationSourceIsKnownOnlyUntilTheGuestRuns`, and the script `agent_outage_lets_revoked_destination_end_source`, also with `--nbd`.

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A libvirt migration to a vhost-user destination that was revoked during its agent's outage succeeds. That ends the only working copy of the guest.
+"""A libvirt migration to a destination that was revoked during its agent's outage succeeds. That ends the only working copy of the guest.
 
 Steps: with an idle_fence_timeout of 3 s, a guest that keeps writing migrates slowly. The destination's agent is stopped with SIGTERM until
 the source's writes have revoked the destination, and is started again. The migration continues.
 Expected: the migration fails, and the guest continues at the source. --control pauses and resumes that agent instead.
-With --nbd the disk is on NBD, where a pause has the same effect, so it has no control.
+With --nbd the disk is on NBD instead of vhost-user. A pause had the same effect there, so --control is a second trigger.
 """
 import os
 import signal
@@ -51,7 +51,8 @@ def main() -> bool:
             destination.agent.send_signal(signal.SIGCONT)
         else:
             destination.start_agent()
-        source.run_virsh("migrate-setspeed", "vm", "1000", check=True)
+        if "--nbd" not in sys.argv:  # Such a destination is refused at the switchover, and an NBD one when its agent returns.
+            source.run_virsh("migrate-setspeed", "vm", "1000", check=True)
         # This agent lacks CAP_KILL, so it asks the operator to end a refused destination.
         assert wait_until(lambda: migration.poll() is not None or "virsh destroy" in Path(destination.log_path).read_text(), 90)
         if migration.poll() is None:
