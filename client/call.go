@@ -58,6 +58,15 @@ type callSet struct {
 	pending     []*call // Not applied yet.
 	hasReturned bool    // One of them is in callReturned.
 	delay       retry.Backoff
+	recalled    chan struct{} // Closed by the next recall. It is nil unless a call may wait in limitExcessCall.
+}
+
+// cancelUnsentCalls follows a recall. Its answer waits for every call, and the leader can refuse only those that it has received.
+func (s *callSet) cancelUnsentCalls() {
+	if s.recalled != nil {
+		close(s.recalled)
+		s.recalled = nil
+	}
 }
 
 // add marks as stale in c what the other calls change.
@@ -109,16 +118,24 @@ func (n *inode) isExcessCall(c *call) bool {
 }
 
 // limitExcessCall makes c wait, without a slot, while the files with the same units have maxExcessCallCount such calls.
+// That wait never delays a recall, for which those calls may be waiting.
 func (n *inode) limitExcessCall(c *call) {
-	if !n.isExcessCall(c) || len(n.expectedUnits) == 0 {
+	if !n.isExcessCall(c) || len(n.expectedUnits) == 0 || len(n.recalls) > 0 {
 		return
 	}
+	if n.calls.recalled == nil {
+		n.calls.recalled = make(chan struct{})
+	}
 	stored, _ := n.client.excessCallsByUnits.LoadOrStore(fmt.Sprint(n.expectedUnits), make(chan struct{}, maxExcessCallCount))
-	running, run := stored.(chan struct{}), c.run
+	running, recalled, run := stored.(chan struct{}), n.calls.recalled, c.run
 	c.run = func() error {
-		running <- struct{}{}
-		defer func() { <-running }()
-		return run()
+		select {
+		case running <- struct{}{}:
+			defer func() { <-running }()
+			return run()
+		case <-recalled:
+			return retry.ErrTransient
+		}
 	}
 }
 

@@ -44,3 +44,31 @@ func TestExcessCallsAreLimitedForEachSetOfUnits(t *testing.T) {
 		startCalls(0, 201)
 	})
 }
+
+func TestRecallEndsTheWaitOfAnExcessCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, reply := &Client{}, make(chan struct{})
+		defer close(reply)
+		c.runningCallCount.Store(maxClientCallCount)
+		startCall := func(n *inode) <-chan error {
+			result := make(chan error, 1)
+			fetch := &call{expected: base.WholeFile(), run: func() error {
+				<-reply
+				return nil
+			}}
+			n.limitExcessCall(fetch)
+			go func() { result <- fetch.run() }()
+			synctest.Wait()
+			return result
+		}
+		n := &inode{client: c, expectedUnits: []base.UnitID{1}}
+		for range maxExcessCallCount {
+			startCall(n)
+		}
+		result := startCall(n)
+		n.calls.cancelUnsentCalls()
+		if err := <-result; !mustRepeatCall(err) {
+			t.Errorf("the unsent call returned %v, expected a transient error", err)
+		}
+	})
+}

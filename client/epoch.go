@@ -59,6 +59,7 @@ func (s serverEvents) RecallLayout(recall nfsclient.Recall) {
 	isDuplicate := len(n.recalls) > 1 && slices.Contains(n.recalls[1:], recall)
 	if !isDuplicate {
 		n.recalls = append(n.recalls, recall)
+		n.calls.cancelUnsentCalls()
 	}
 	n.advanceAndUnlock()
 	if isDuplicate {
