@@ -57,6 +57,21 @@ func testAgentHoldsVersion(t *testing.T, binary string, version base.ClusterVers
 	guest.VerifyAll(c.findNode("host1").NBDSocket)
 }
 
+func TestReplicaOfRelease040IsRefusedAfterTheRise(t *testing.T) {
+	t.Parallel()
+	earlier := testcluster.NewCLI(t, buildRelease(t, "0.4.0"))
+	c := startCluster(t, testcluster.BuildBinary(t), t.TempDir())
+	guest := c.startGuest("host0", "vm", 1)
+	c.stopNode("unit0b")
+	c.wipeNode("unit0b")
+	c.startNode(earlier, "unit0b")
+	c.waitForWarning("replica unit0b is refused: its release is too old for cluster version 8, so upgrade it")
+	guest.WaitForProgress()
+	c.upgradeNode("unit0b")
+	guest.Stop()
+	guest.VerifyAll(c.findNode("host0").NBDSocket)
+}
+
 func TestUnsupportedReleasesAreRefused(t *testing.T) {
 	t.Parallel()
 	binary := buildRelease(t, "0.3.0~pre4")

@@ -53,7 +53,7 @@ func (m *Manager) fetchStatus(ctx context.Context, unit metadata.Unit, address m
 	client := m.config.NewControlClient(m.leader.Term(), address)
 	defer client.HTTP.CloseIdleConnections()
 	status, err := client.GetStatus(ctx)
-	if err != nil || explainRefusal(status, unit.TargetName, m.leader.GetHistory()) != "" {
+	if err != nil || explainRefusal(status, unit.TargetName, m.leader.GetHistory(), m.leader.GetClusterVersion()) != "" {
 		return nil
 	}
 	return &status

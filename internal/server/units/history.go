@@ -14,8 +14,8 @@ func belongsTo(status control.Status, history base.History) bool {
 	return status.NewestTerm == 0 || history.Includes(status.History.ID)
 }
 
-// explainRefusal returns why a process cannot be a replica of the unit targetName in history, or "".
-func explainRefusal(status control.Status, targetName string, history base.History) string {
+// explainRefusal returns why a process cannot be a replica of the unit targetName in history and at the cluster's version, or "".
+func explainRefusal(status control.Status, targetName string, history base.History, version base.ClusterVersion) string {
 	switch {
 	case status.LacksMarker:
 		return "its disk has no marker file, so it is new or not mounted"
@@ -25,6 +25,8 @@ func explainRefusal(status control.Status, targetName string, history base.Histo
 		return fmt.Sprintf("it serves target %q, not %q", status.TargetName, targetName)
 	case status.SupportedVersion < base.MinClusterVersion:
 		return "it runs a release before " + base.MinRelease + ", so upgrade it"
+	case version >= base.ClusterVersion8 && status.SupportedVersion < version: // Release 0.4.0 may have admitted an earlier one, which must keep serving.
+		return fmt.Sprintf("its release is too old for cluster version %d, so upgrade it", version)
 	case !belongsTo(status, history) && !history.Succeeds(status.History.ID):
 		return fmt.Sprintf("its disk belongs to history %v, not %v, so mount its own disk or empty its data directory", status.History.ID, history.ID)
 	default:
@@ -42,7 +44,7 @@ func (r *replica) admitStatus(ctx context.Context, status control.Status) bool {
 		return false
 	}
 	history := l.leader.GetHistory()
-	refusal := explainRefusal(status, unit.TargetName, history)
+	refusal := explainRefusal(status, unit.TargetName, history, l.leader.GetClusterVersion())
 	r.setRefusal(refusal)
 	if refusal != "" || belongsTo(status, history) {
 		return refusal == ""

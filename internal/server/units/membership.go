@@ -76,7 +76,7 @@ func (m *Manager) inspectNewReplica(ctx context.Context, replica metadata.Replic
 		return status, fmt.Errorf("replica %q does not answer at %s: %w", replica.Name, client.Address, err)
 	}
 	belongsToUnit := bytes.Equal(status.Designator[:], unit.Designator) || bytes.Equal(status.AssignedDesignator[:], unit.Designator)
-	switch refusal := explainRefusal(status, unit.TargetName, m.leader.GetHistory()); {
+	switch refusal := explainRefusal(status, unit.TargetName, m.leader.GetHistory(), m.leader.GetClusterVersion()); {
 	case status.TargetName == unit.TargetName && status.NewestTerm != 0 && !belongsToUnit:
 		err = fmt.Errorf("%w: replica %q holds the data of a cluster; keep it with 'fencefs server restore', or empty its data and runtime directories",
 			metadata.ErrInvalid, replica.Name)

@@ -65,9 +65,18 @@ func TestExplainRefusal(t *testing.T) {
 		"foreign node of version 1": {newStatus(0), founded, "belongs to history"},
 		"successor of this history": {newStatus(2), base.History{}, "belongs to history"},
 	} {
-		actual := explainRefusal(testCase.status, "unit", testCase.history)
+		actual := explainRefusal(testCase.status, "unit", testCase.history, base.ClusterVersion7)
 		if !strings.Contains(actual, testCase.expected) || (actual == "") != (testCase.expected == "") {
 			t.Errorf("%s: refusal = %q, expected %q", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestReplicaOfAnEarlierReleaseIsRefusedFromVersion8(t *testing.T) {
+	for supported, isRefused := range map[base.ClusterVersion]bool{base.ClusterVersion6: true, base.ClusterVersion7: true, base.ClusterVersion8: false} {
+		refusal := explainRefusal(control.Status{TargetName: "unit", SupportedVersion: supported}, "unit", base.History{ID: 1}, base.ClusterVersion8)
+		if strings.Contains(refusal, "upgrade it") != isRefused {
+			t.Errorf("supported version %d: refusal = %q, expected one: %t", supported, refusal, isRefused)
 		}
 	}
 }
