@@ -30,7 +30,7 @@ func (n *inode) recordUnusedRange(request *Request, sectors base.FileRange, exte
 // it keeps the inode, so that the take of a later Open waits for it and loses no write to it.
 func (n *inode) freeUnusedRanges() {
 	n.mutex.Lock()
-	n.discards.DeferUnused()
+	n.discards.DeferUnused(maxConcurrentDeallocations) // One round, because the next command and an agent's stop wait only briefly for a close.
 	n.mutex.Unlock()
 	n.freeDeferredRangesWithin(closeDeallocationTimeout)
 	if done := n.deallocationDone; n.isDeallocating() {

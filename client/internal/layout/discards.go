@@ -1,6 +1,8 @@
 package layout
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fencefs/fencefs/internal/base"
@@ -97,9 +99,11 @@ func (p *DiscardPolicy) removeUnused(fileRange base.FileRange) {
 	}
 }
 
-// DeferUnused turns the unused ranges into deferred ones, without the ends that are not aligned to MinDeallocationSize.
-func (p *DiscardPolicy) DeferUnused() {
-	for _, unused := range p.unused {
+// DeferUnused turns the maxCount longest unused ranges into deferred ones, without the ends that are not aligned to MinDeallocationSize.
+// It forgets the others.
+func (p *DiscardPolicy) DeferUnused(maxCount int) {
+	slices.SortStableFunc(p.unused, func(a, b base.Extent) int { return cmp.Compare(b.Range.Length(), a.Range.Length()) })
+	for _, unused := range p.unused[:min(len(p.unused), maxCount)] {
 		if aligned := extentio.AlignInward(unused.Range, MinDeallocationSize); !aligned.IsEmpty() {
 			p.Defer(aligned)
 		}

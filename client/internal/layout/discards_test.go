@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,4 +27,17 @@ func TestDiscardsAreDeferredWhileTheyAreWrittenAgain(t *testing.T) {
 	require.Equal(t, policy.CheckTimeout(time.Now().Add(2*reuseTimeout), true), true)
 	require.Equal(t, policy.TakeDeferred(2), []base.FileRange{second})
 	require.Equal(t, []bool{policy.IsDue(), policy.HasDeferred(), policy.CanDefer(first)}, []bool{false, false, false})
+}
+
+func TestCloseDefersOnlyTheLongestUnusedRanges(t *testing.T) {
+	var policy DiscardPolicy
+	var ranges []base.FileRange
+	for index, length := range []uint64{1, 3, 1, 2} {
+		ranges = append(ranges, base.NewRange(base.FileOffset(index)*8*MinDeallocationSize, length*MinDeallocationSize))
+		policy.RecordUnused(base.Extent{Range: ranges[index], State: base.ReadWriteData})
+	}
+	policy.DeferUnused(2)
+	if actual, expected := policy.TakeDeferred(len(ranges)), []base.FileRange{ranges[1], ranges[3]}; !slices.Equal(actual, expected) {
+		t.Errorf("the deferred ranges are %v, expected %v", actual, expected)
+	}
 }

@@ -1,4 +1,4 @@
-# An agent that stops during a slow close keeps the layout (open)
+# An agent that stopped during a slow close kept the layout
 
 A model tester found it by comparing timeouts.
 
@@ -6,4 +6,6 @@ A model tester found it by comparing timeouts.
 
 **Cause.** `freeUnusedRanges` delays the return of the layout for up to 3 s, and a stopping agent waits only 2 s for a close.
 
-**Test.** The script `agent_stop_during_slow_close_keeps_layout`.
+**Fix.** That of [the same cause](../client/slow-close-refuses-next-command.md).
+
+**Test.** `TestCloseDefersOnlyTheLongestUnusedRanges`, and the script `agent_stop_during_slow_close_keeps_layout`.

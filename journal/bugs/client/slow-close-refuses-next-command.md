@@ -1,4 +1,4 @@
-# A close that frees unused ranges makes the next command fail (open)
+# A close that freed unused ranges made the next command fail
 
 A model tester found it by comparing timeouts. Release 0.4.0 does not have it.
 
@@ -6,4 +6,8 @@ A model tester found it by comparing timeouts. Release 0.4.0 does not have it.
 
 **Cause.** `freeUnusedRanges` delays the close for up to 3 s. `retryWhileInUse` waits only 1 s, even for a user that is ending.
 
-**Test.** The script `slow_close_refuses_next_command`.
+**Fix.** A close frees only the 32 longest ranges, in one round of calls. A shorter timeout was rejected, because the freed space would then depend on the load.
+
+**Cost.** The other ranges stay allocated, as all did in 0.4.0. That round still waits up to 3 s for a unit that is down.
+
+**Test.** `TestCloseDefersOnlyTheLongestUnusedRanges`, and the script `slow_close_refuses_next_command`.
