@@ -828,7 +828,7 @@ type Status struct {
 	ClusterVersion uint32  `json:"cluster_version"`
 	Healing        Healing `json:"healing,omitempty,omitzero"`
 
-	// IsHealthy means that every server and unit replica is up and caught up.
+	// IsHealthy means that every server and unit replica is up and caught up, and no server has a full disk.
 	IsHealthy bool `json:"healthy"`
 
 	// History is drawn at random at the founding and at each restore. It is 0 at cluster version 1.

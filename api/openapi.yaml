@@ -3141,7 +3141,7 @@ components:
             - $ref: '#/components/schemas/Healing'
           x-go-name: Healing
         healthy:
-          description: means that every server and unit replica is up and caught up.
+          description: means that every server and unit replica is up and caught up, and no server has a full disk.
           type: boolean
           x-go-name: IsHealthy
         history:

@@ -21,7 +21,7 @@ Model testers saw or read these, and had no time to script them.
 
 - A failed `LogInAhead` is repeated only by a request.
 - In one rolling upgrade, an image with 4 KiB extents on a host without direct I/O took 40 s to recover from a unit's kill. It may have been only a backlog.
-- A repair was not repeated for a read that came 75 ms after its pair had synchronized. A flipped bit near the end of Pebble's log passes as a torn tail. `status` is healthy while all servers' disks are full.
+- A repair was not repeated for a read that came 75 ms after its pair had synchronized. A flipped bit near the end of Pebble's log passes as a torn tail.
 - `confirmEpoch` and `verifyLog` have fixed timeouts, which slow witnesses could always exceed.
 - `image clone` fails at once during a relocation. `import-diff` onto a draining unit fails only after it has applied its stream. A restore from a backup says that a deleted clone keeps its newest writes.
 - A failed probe of a restore unregisters its key, which might hide a target's restart. A refused `Truncate` invalidates a recorded handoff.

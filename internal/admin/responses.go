@@ -15,7 +15,7 @@ type Status struct {
 	ClusterVersion base.ClusterVersion `json:"cluster_version"`
 	// History is drawn at random at the founding and at each restore. It is 0 at cluster version 1.
 	History base.HistoryID `json:"history"`
-	// IsHealthy means that every server and unit replica is up and caught up.
+	// IsHealthy means that every server and unit replica is up and caught up, and no server has a full disk.
 	IsHealthy bool `json:"healthy"`
 	// IsBootstrapped means that every unit of the initial configuration has joined.
 	IsBootstrapped bool `json:"bootstrapped"`

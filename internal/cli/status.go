@@ -15,7 +15,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the health of the cluster",
 		Long: `The cluster is healthy when every server and unit replica is up and caught up,
-and no unit has fewer copies than declared.
+no server has a full disk, and no unit has fewer copies than declared.
 The command fails only if no leader answers.`,
 	}
 	return newQueryCommand(command, fetchStatus, printStatus)

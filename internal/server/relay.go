@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/nfs/tunnel"
 	"github.com/fencefs/fencefs/internal/pathmtu"
 	"github.com/fencefs/fencefs/internal/pki"
-	"github.com/fencefs/fencefs/internal/wait"
 )
 
 // newUnitDialer returns a dialer that reaches a unit through another server if this one cannot.
@@ -29,14 +27,6 @@ func (s *server) listRelays(string) (addresses []string) {
 		}
 	}
 	return addresses
-}
-
-// publishPathWarnings gives the leader the damaged paths that this server knows, until ctx ends.
-func (s *server) publishPathWarnings(ctx context.Context, relay *tunnel.Relay) error {
-	for wait.Sleep(ctx, time.Second) {
-		s.raft.SetWarnings(append(relay.ListWarnings(), pathmtu.ListWarnings()...))
-	}
-	return nil
 }
 
 // dialForPeer connects a host only to the leader, and a server only to a unit.

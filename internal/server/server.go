@@ -155,7 +155,7 @@ func (s *server) serve(stop context.Context, nfsListener, adminListener net.List
 	group.Go(func() error { return s.raft.Run(ctx) })
 	group.Go(func() error { return s.resolveConflicts(ctx) })
 	group.Go(func() error { return s.protectBackups(ctx) })
-	group.Go(func() error { return s.publishPathWarnings(ctx, relay) })
+	group.Go(func() error { return s.publishWarnings(ctx, relay) })
 	group.Go(func() error { return s.nfs.Serve(ctx, nfsListener) })
 	group.Go(func() error { return s.node.RunHTTPServer(ctx, adminListener, adminapi.NewHandler(adminConfig)) })
 	if s.restoredTerm != 0 {

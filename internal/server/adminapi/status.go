@@ -10,10 +10,14 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/pki"
+	"github.com/fencefs/fencefs/internal/replication"
 	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 const poolWarningPercent = 80
+
+// FullDiskWarning is the only warning that a server publishes which makes the cluster unhealthy.
+const FullDiskWarning = "its disk is full, so it will stop; free space on the file system of its data directory"
 
 func (l leader) getStatus(ctx context.Context, _ admin.Empty) (admin.Status, error) {
 	status := l.summarizeCluster()
@@ -54,7 +58,7 @@ func (l leader) summarizeCluster() admin.Status {
 		status.Warnings = append(status.Warnings, "not every configured unit has joined yet; start the missing ones, or see the leader's log")
 	}
 	status.Warnings = append(status.Warnings, l.listRecoveryWarnings()...)
-	status.IsHealthy = len(status.Warnings) == 0
+	status.IsHealthy = len(status.Warnings) == 0 && !slices.ContainsFunc(l.raft.Status().Members, l.hasFullDisk)
 	if !status.IsHealthy { // Each wait starts with a node that is down.
 		status.Warnings = append(status.Warnings, l.listStallWarnings()...)
 	}
@@ -97,7 +101,11 @@ func (l leader) listStallWarnings() (warnings []string) {
 	return warnings
 }
 
-// listPathWarnings describes the network paths that are relayed or drop large packets.
+func (l leader) hasFullDisk(member replication.MemberStatus) bool {
+	return slices.Contains(l.raft.GetWarnings(member.Member), FullDiskWarning)
+}
+
+// listPathWarnings describes the network paths that are relayed or drop large packets, and the servers' full disks.
 func (l leader) listPathWarnings() (warnings []string) {
 	addWarnings := func(node string, details []string) {
 		for _, detail := range details {
