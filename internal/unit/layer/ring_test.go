@@ -91,6 +91,18 @@ func TestScatteredOverwritesTakeLittleSpaceAndReturnIt(t *testing.T) {
 	require.Equal(t, device.countAllocatedBytes(t, ranges[0]), changedCount*blockSize)
 }
 
+func TestErasureOfTheLastLayerReturnsItsSpaceAtOnce(t *testing.T) {
+	const unitSize = 4 * regionSize
+	f, device := newRingFixture(t, unitSize, ring.NewSimulatedDisk(), layer.Tuning{IsSynchronous: true})
+	areas, ranges := layer.GetAreas(unitSize), []base.DeviceRange{{End: unitSize}}
+	f.setLayer(2, 1, base.LayerLive)
+	f.writeValue(2, 0, 1)
+	f.deleteLayer(1, 0, ranges)
+	f.deleteLayer(2, 0, ranges)
+	require.Equal(t, device.countAllocatedBytes(t, areas.Pool), 0)
+	require.Equal(t, device.countAllocatedBytes(t, areas.Directory), 0)
+}
+
 // Only the first layer that changes a region writes its directory twice.
 func TestLoneWriteCostsItsPageAndItsDirectory(t *testing.T) {
 	const regionCount = 100

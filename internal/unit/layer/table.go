@@ -121,10 +121,24 @@ func (e *engine) SetLayers(rows []base.LayerRow) error {
 	e.tableMutex.Lock()
 	defer e.tableMutex.Unlock()
 	err := e.setRows(rows)
-	if e.publishTree(); err != nil || e.tree.Load().layerCount == 0 {
+	if e.publishTree(); err != nil {
 		return err
 	}
+	if e.tree.Load().layerCount == 0 {
+		e.releaseUnusedSpace()
+		return nil
+	}
 	return e.maintainSpare() // Before the first redirection can take that space.
+}
+
+// releaseUnusedSpace follows the erasure of the last row. After a restart, no command would recover the layers and release it.
+func (e *engine) releaseUnusedSpace() {
+	if e.getPhase() != phaseServing {
+		return
+	}
+	if err := e.runMaintenance(e.isCheckpointDueLocked); err != nil {
+		e.logger.Warn("cannot release the space of the last layer; retrying", "error", err)
+	}
 }
 
 func (e *engine) setRows(rows []base.LayerRow) error {
