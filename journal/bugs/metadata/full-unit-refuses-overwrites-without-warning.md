@@ -21,7 +21,7 @@ On two units of 256 MiB, one of them empty at first, a guest overwrote all of it
 | The template of that clone | The same: an image with clones cannot move |
 | 160 MiB with a snapshot, alone | `ENOSPC` after 92 MiB, as before: with its overwrites it fits no other unit |
 
-We dropped it. It helps in one case of four, lets a guest's write move a whole image against the operator's placement, and takes the only slot for a rebalance.
+It passed 20 seeds of `TestFullSeeds`, but we dropped it. It helps in one case of four, lets a guest's write move a whole image against the operator's placement, and takes the only slot for a rebalance.
 Raising the limit instead, as in 0.4.0, gains at most the further 25% of a file system of the advised size, and then [fails the allocated ranges of other images](../../decisions/one-space-limit.md).
 A real fix moves single extents with all their layers, also those of clones, which needs a new Raft command.
 
