@@ -77,7 +77,7 @@ Load alone failed none of them. The pauses, and five runs of each small package,
 
 `TestPairMatchesItsModel` and the scripts that revert a table still have random keys, so a tag can collide there. None has.
 `TestRepairRejectsAnOutdatedCopyWithTheSameCRC` failed once beside other load, when its package took 167 s instead of 25 s, and a replica was silent for 1.2 s.
-All of CI's test processes and compilers shared one autogroup of the scheduler, while each daemon had its own. CI now runs each package's tests with `go test -exec setsid`.
+All of CI's test processes and compilers shared one autogroup of the scheduler, while each daemon had its own. CI now runs each package's tests with `go test -exec 'setsid --wait'`.
 At a load of 640, a probe that sleeps for 20 ms and computes for 2 ms ran for 30 s inside and outside a session with 32 busy processes:
 
 | The probe's session | Median delay | 99% | Longest |
