@@ -4,6 +4,71 @@
 Every finished run exited with 0, without a violation or an unexpected error. Steal is in cores, over the whole run. CPU is in µs per request: generators + agents + replicas + servers.
 A search lists each step as thousand offered writes/s and the sync p99 in ms; C marks a confirmation.
 
+## After the bug fixes, at 42689573
+
+These alternated with 0.4.0 (d11f8d10), which ran first, both with `--unit-engine ring`. The manual has the disk's results. Its searches were:
+
+| Build | Steps | CPU |
+|---|---|---|
+| 0.4.0 | 100:43.5 50:8.52 70.7:26.2 70.7:357 59.5:15.2 59.5:11.7 54.5:8.06 56.9:33.0 56.9:10.6 C54.5:5.05 | 35 + 39 + 54 + 5.3 |
+| | 100:10.8 100:6.95 200:1946 141:516 119:2953 109:8.78 114:8.52 C114:9.70 | 25 + 27 + 33 + 2.5 |
+| | 100:15.2 100:474 50:4.00 70.7:7.93 84.1:8.13 91.7:9.18 95.8:58.2 95.8:11.8 C91.7:8.65 | 29 + 31 + 37 + 3.2 |
+| 0.5.0 | 100:78.6 50:4.39 70.7:7.41 84.1:41.4 84.1:8.78 91.7:6.88 95.8:6.68 C95.8:7.73 | 30 + 29 + 38 + 3.6 |
+| | 100:14.3 100:7.27 200:1460 141:621 119:1544 119:9.04 130:9.44 135:11.3 135:10.8 C130:9.96 | 27 + 26 + 30 + 2.6 |
+| | 100:17.8 100:7.80 200:1644 141:26.7 141:15.9 119:13.5 119:193 109:1812 104:9.31 C104:8.32 | 32 + 30 + 36 + 3.4 |
+
+The cases on tmpfs ran on a VM whose hypervisor took 7.6; 3.0; 3.8 cores from the rounds of 0.4.0, and 5.2; 3.4; 1.8 from those of 0.5.0, unevenly within each round.
+They show no violation, but cannot replace the manual's figures. The search began at 240,000.
+
+| Case | 0.4.0 | 0.5.0 |
+|---|---|---|
+| All of Curlew, thousand saved writes/s within 10 ms | None; 49; 57 | 30; 271; 142 |
+| One image, 4 KiB writes, thousand/s | 129; 150; 156 | 181; 244; 186 |
+| 4 KiB reads, thousand/s | 80; 85; 92 | 71; 107; 75 |
+| 1 MiB writes, MiB/s | 797; 808; 864 | 1,038; 1,415; 1,080 |
+| 1 MiB reads, MiB/s | 825; 787; 801 | 905; 1,477; 952 |
+| Saved writes/s at depth 1 | 1,715; 1,659; 1,671 | 2,429; 4,055; 2,493 |
+| A saturated pair, thousand saved writes/s | 195; 217; 216 | 208; 282; 217 |
+| Failover at 200,000/s: longest sync, ms | 6,170; 651; 3,106 | 1,072; 12,993; 687 |
+| Storm at 200,000/s: handoff p99, ms | 2,718; 654; 1,695 | 1,929; 1,812; 789 |
+| Storm: takeover p99, s | 3.7; 2.3; 3.3 | 3.7; 4.6; 2.6 |
+
+## One pair on a disk before the bug fixes
+
+```sh
+fencefs bench --workload curlew-unit --interface vhost-user --unit-replicas 2 --dir DIRECTORY \
+    --find-rate --first-rate 120000 --step-duration 2s --set warmup_s=4 --set duration_s=10
+fio --name=b --directory=DIRECTORY --numjobs=2 --direct=1 --size=1g --runtime=2 --time_based --rw=write --bs=1m --sync=dsync
+```
+
+fio wrote 1.1-2.6 GB/s, and 114,000-127,000 random blocks a second with `--rw=randwrite --bs=4k --ioengine=libaio --iodepth=64`. Steal was at most 0.1.
+
+| Thousand saved writes/s within 10 ms | 0.3.0 | 0.5.0 | Target |
+|---|---|---|---|
+| `curlew-unit` (0.3.0: `--first-rate 40000`) | 24; 26; under 33 | **109; 110; 114** | 125: missed |
+| `curlew-unit-full`, right after its import of 10 GB (`--first-rate 50000`) | Cannot simulate it | 31; 34; 34 | 94: missed |
+
+The searches of 0.5.0 in the first row are from 41d20ad3, on another VM with a steal of up to 0.3 and without fio. They alternated with a build without the [partial sweep](decisions/ring-sweep.md#results), not with 0.3.0.
+The third search of 0.3.0 reached our timeout before its data check. In `curlew-unit` the ring takes 4.1 times the data's space, and writes 1.24 bytes for each saved one.
+
+These cases ran at their presets' fixed rates without `--find-rate`, on other VMs of that kind (fio: 1.6-2.0 GB/s). The old engine is `log`: in 0.3.0 for the wide case, and in this release for the full disk.
+
+| Case | Engine | Thousand saved writes/s | Sync p99, ms | Space over data | Target |
+|---|---|---|---|---|---|
+| `curlew-unit-full`, 60 s after 30 s of warm-up; no steal | `log` | 94; 95; 97 | 78; 5,973; 13,556 | 1.29 | |
+| | `ring` | 94; 94; 94 | **9.7; 11.3; 9.3** | 1.24 | 94 within 10 ms: met twice |
+| The same, 12 s after 10 s; steal up to 2.9 | `log` | 105; 90; 106 | 17,717; 13,824; 15,704 | 1.29 | |
+| | `ring` | 77; 94; 107 | 16,777; 18; 16,777 | 1.23 | |
+| `curlew-unit-wide`, 12 s after 10 s; steal up to 2.9 | `log` | 7.9; 9.5; 15 | 24,696; 26,038; 22,817 | 9-11 | |
+| The same, 25 s after 10 s, at bf258435; steal up to 0.4, and no fio | `ring` | 55; 55; 55 | **8.4**; 10,469; 5,436 | 12.3, in other runs | 55 within 10 ms, no sync over 100 ms: met once |
+
+A rate above the offered one is a backlog of the warm-up. The disk is the bottleneck of these misses ([journal](decisions/ring-speed.md#the-targets-that-are-still-missed)):
+
+- At 125,000/s the two logs and their destaging need 90% of its time.
+- An import of 10 GB slows it to 400 MB/s for 10-20 s, with either engine. A search's first step falls into that time, and bounds all later steps. A bare sequential writer meets the same.
+
+The longest syncs of the wide case were 4,268; 397; 64; 34 ms. Its table and directory take 11,000 of the disk's requests a second, and the cause of its two worse runs is not known ([journal](decisions/ring-sweep.md)).
+
 ## One pair on a disk, at 1de1b2d4
 
 | Run | fio: GB/s; thousand random writes/s | Steal | Result | CPU | Steps |
