@@ -85,10 +85,11 @@ func (s *State) MarkBackupConfirmed() { s.last.Archive.IsConfirmed = s.IsArchive
 
 // archivedAttributes are those of a File whose change raises Archive.RequiredIndex.
 type archivedAttributes struct {
-	id             base.FileID
-	size           uint64
-	mode, uid, gid uint32
-	layering       Layering
+	id               base.FileID
+	size             uint64
+	mode, uid, gid   uint32
+	layering         Layering
+	hasPartialImport bool
 }
 
 // requiredChange collects the files for which the present command raises Archive.RequiredIndex. A table
@@ -112,7 +113,7 @@ func (c *requiredChange) addFileAndRoot(id base.FileID) {
 }
 
 func (c *requiredChange) observeFile(file File, sign int64) {
-	if attributes := (archivedAttributes{file.ID, file.Size, file.Mode, file.UID, file.GID, file.Layering}); sign < 0 {
+	if attributes := (archivedAttributes{file.ID, file.Size, file.Mode, file.UID, file.GID, file.Layering, file.Image.HasPartialImport}); sign < 0 {
 		c.replaced = attributes
 	} else if attributes != c.replaced {
 		c.addFileAndRoot(file.ID)

@@ -13,13 +13,18 @@ import (
 // IsImport reports whether a belongs to 'image import' or 'image import-diff'.
 func (a Attachment) IsImport() bool { return a.HasInstancePrefix(base.AdminHost, base.ImportPrefix) }
 
-// checkNotImported precedes the admission of a reader. It wraps refusal.
+// checkNotImported precedes the admission of a reader, and a snapshot. It wraps refusal.
 func (s *State) checkNotImported(id base.FileID, refusal error) error {
 	file, _ := s.files.Get(id)
 	if holder, _ := s.FindAttachment(id, file.Image.Writer); file.Image.HasPartialImport || s.recordsLostOpens() && holder.Role == RoleHolder && holder.IsImport() {
-		return fmt.Errorf("%w: an import is writing image %q, or has failed and needs a rollback", refusal, file.Image.Name)
+		return fmt.Errorf("%w: %s", refusal, file.DescribeImport())
 	}
 	return nil
+}
+
+// DescribeImport returns why an import excludes the readers of f.
+func (f File) DescribeImport() string {
+	return fmt.Sprintf("an import is writing image %q, or has failed and needs a rollback", f.Image.Name)
 }
 
 // checkImportHasNoReader precedes a write by requester.

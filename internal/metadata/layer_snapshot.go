@@ -124,6 +124,11 @@ func (s *State) checkNewSnapshot(spec SnapshotSpec) (image File, err error) {
 	if spec.Writer != 0 && spec.Writer != image.Content.Generation.Writer {
 		return image, fmt.Errorf("%w: attachment %d is no longer the writer of image %q, which may have changed since", ErrInvalid, spec.Writer, image.Image.Name)
 	}
+	if spec.Writer == 0 { // Only the import itself knows that it has applied its whole stream.
+		if err := s.checkNotImported(image.ID, ErrInUse); err != nil {
+			return image, err
+		}
+	}
 	if len(s.snapshotsByName.Keys(image.ID)) >= MaxSnapshotsPerImage {
 		return image, fmt.Errorf("%w: image %q has %d snapshots", ErrLimit, image.Image.Name, MaxSnapshotsPerImage)
 	}
@@ -241,7 +246,7 @@ func (s *State) commitSnapshot(prepared PreparedSnapshot, verifier *Verifier) er
 	}
 	s.setLayerStatus(prepared.Head, LayerLive, 0)
 	image.Layering.Layer, image.Layering.PlainFrom = prepared.Head, prepared.Head
-	image.Image.HasPartialImport = image.Image.HasPartialImport && prepared.Writer == 0 // An import ends with its snapshot.
+	image.Image.HasPartialImport = false // An import ends with its snapshot.
 	s.files.Set(image.ID, image)
 	return nil
 }

@@ -105,6 +105,9 @@ func getAttachmentState(attachment metadata.Attachment) string {
 
 func (l leader) listWaitReasons(file metadata.File) []string {
 	reasons := []string{}
+	if file.Image.HasPartialImport {
+		reasons = append(reasons, file.DescribeImport())
+	}
 	for _, id := range l.state.ListFileUnits(file) {
 		if unit, err := l.state.GetUnit(id); err == nil && l.getUnitState(unit) != admin.UnitInService {
 			reasons = append(reasons, fmt.Sprintf("unit %s is %s", unit.Name, l.getUnitState(unit)))

@@ -302,6 +302,9 @@ func (l leader) watchImage(ctx context.Context, request admin.NameRequest) (admi
 	if err == nil && file.IsSnapshot() {
 		return admin.ImageVersion{ID: file.ID, IsSnapshot: true}, nil
 	}
+	if err == nil && file.Image.HasPartialImport { // The refusal of an open has no text.
+		err = fmt.Errorf("%w: %s", metadata.ErrInUse, file.DescribeImport())
+	}
 	if err == nil {
 		file, err = coordinator.ProposeExclusive(ctx, l.Coordinator, "export", file.ID, metadata.WatchFile{File: file.ID})
 	}

@@ -1,4 +1,4 @@
-# A snapshot exposes a partly applied `import-diff` (open)
+# A snapshot exposes a partly applied `import-diff`
 
 A model tester found it beside the fix of [the readers of a partial image](repeated-import-diff-admits-reader-of-partial-image.md).
 
@@ -7,4 +7,8 @@ The nightly script then rolls back to that snapshot, since it is the newest, whi
 
 **Cause.** `checkNewSnapshot` ignores `Image.HasPartialImport`.
 
-**Test.** The script `snapshot_exposes_partial_import`, also with `--running`.
+**Fix.** A snapshot is refused like a reader, when it is prepared and again when it is committed. Only the import's own passes, which names its writer.
+
+**Cost.** `snapshot create --all` reports such an image as failed, and continues with the others.
+
+**Test.** `TestOnlyTheImportTakesASnapshotOfItsPartialImage`, and the script `snapshot_exposes_partial_import`, also with `--running`.

@@ -1,4 +1,4 @@
-# A restore admits the readers of a partly applied `import-diff` (open)
+# A restore admits the readers of a partly applied `import-diff`
 
 A model tester found it by losing the servers during an import.
 
@@ -6,4 +6,8 @@ A model tester found it by losing the servers during an import.
 
 **Cause.** The take that sets `Image.HasPartialImport` changes no extent, name or size, so its reply does not wait for the archive. The import's overwrites reach the unit up to 10 s before that command does.
 
-**Test.** The script `restore_admits_reader_of_partial_import`.
+**Fix.** That flag is now among the archived attributes of a file. The reply to the import's take, which precedes its first write, therefore waits for the archive.
+
+**Cost.** One more flush of the archive for each import into an image with a snapshot.
+
+**Test.** `TestOnlyTheImportTakesASnapshotOfItsPartialImage`, and the script `restore_admits_reader_of_partial_import`.
