@@ -9,6 +9,7 @@ import (
 	"github.com/fencefs/fencefs/internal/admin"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/metadata"
+	"github.com/fencefs/fencefs/internal/server/units"
 )
 
 // healingPaths lists the changes of this file. Each may be needed to revive a unit: see isRemedy.
@@ -96,6 +97,12 @@ func (l leader) createUnit(ctx context.Context, request admin.CreateUnitRequest)
 // describeOutdatedCopies tells the operator of a unit that waits about its last resort, or returns "".
 func (l leader) describeOutdatedCopies(unit metadata.Unit) string {
 	names := l.Healer.ListOutdatedCopies(l.state, unit)
+	for _, member := range unit.Replicas {
+		status := l.Units.GetReplicaStatus(unit.ID, member.Name)
+		if status != nil && !unit.IsInSync(member) && units.HoldsDataOf(*status, unit) && !slices.Contains(names, member.Name) { // It is no slot.
+			names = append(names, member.Name)
+		}
+	}
 	if len(names) == 0 {
 		return ""
 	}

@@ -33,10 +33,18 @@ func checkDiskAge(unit metadata.Unit, replicaName string, status control.Status)
 // acceptOldDisks makes the replicas in OldReplicas usable, if only their age excludes them.
 func (d *replicatedDevice) acceptOldDisks() {
 	for _, r := range d.replicas {
-		if isOld := errors.Is(r.Failure, errOldDisk) || errors.Is(r.Failure, errSuperseded) && d.isOutdatedSlotCopy(r); isOld && slices.Contains(d.OldReplicas, r.Name) {
+		if isOld := errors.Is(r.Failure, errOldDisk) || d.isOutdatedCopy(r); isOld && slices.Contains(d.OldReplicas, r.Name) {
 			r.Failure, r.IsOld = nil, true
 		}
 	}
+}
+
+// isOutdatedCopy reports whether r has an intact copy of the unit, and is a member that was out of sync, or an evicted or retired slot.
+// One that has returned since is in a resynchronization, which ListRisks reports.
+func (d *replicatedDevice) isOutdatedCopy(r *surveyedReplica) bool {
+	slot, _ := d.findSlot(r.Name)
+	return errors.Is(r.Failure, errSuperseded) && (r.isMember || slot.record.State != metadata.SlotFree) && r.hasUnitData &&
+		r.status.History.IsSameAs(d.backupHistory) && (r.status.QuarantineReason == "" || r.status.IsIntactOldCopy)
 }
 
 func (r *surveyedReplica) getAcceptedProcessID() uint64 {

@@ -42,6 +42,8 @@ type surveyedReplica struct {
 	metadata.Replica
 	client control.Client
 	status *control.Status // nil if the replica is silent.
+	// isMember reports that the unit's record lists it.
+	isMember bool
 	// hasUnitData reports that its disk is the unit's, of any age.
 	hasUnitData bool
 	// Failure says why the replica cannot be the unit's copy.
@@ -55,7 +57,9 @@ func (d *replicatedDevice) inspect(ctx context.Context, unit *metadata.Unit) (fo
 	var failures []string
 	var newestEpoch control.Epoch
 	for _, r := range d.replicas {
-		if r.Failure != nil {
+		if d.isOutdatedCopy(r) {
+			failures = append(failures, fmt.Sprintf("replica %[1]s: %[2]v (if no disk is newer, --old-replica %[1]s uses this one)", r.Name, r.Failure))
+		} else if r.Failure != nil {
 			failures = append(failures, fmt.Sprintf("replica %s: %v", r.Name, r.Failure))
 		}
 		if errors.Is(r.Failure, errUpgradeRequired) {
@@ -109,7 +113,7 @@ func (d *replicatedDevice) pollReplicas(ctx context.Context, unit metadata.Unit)
 		if slices.ContainsFunc(d.replicas, func(r *surveyedReplica) bool { return r.Replica == address }) {
 			continue
 		}
-		r := &surveyedReplica{Replica: address, client: d.NewControlClient(0, address)}
+		r := &surveyedReplica{Replica: address, client: d.NewControlClient(0, address), isMember: slices.Contains(unit.Replicas, address)}
 		d.replicas = append(d.replicas, r)
 		group.Go(func() {
 			status, err := r.client.GetStatus(ctx)

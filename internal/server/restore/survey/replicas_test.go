@@ -70,3 +70,22 @@ func TestLaterRetiredCopyIsARiskOfAnOldOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOldReplicaAcceptsOnlyAnIntactMemberThatWasOutOfSync(t *testing.T) {
+	for name, test := range map[string]struct {
+		replica    surveyedReplica
+		isAccepted bool
+	}{
+		"member":      {surveyedReplica{isMember: true, hasUnitData: true, status: &control.Status{}}, true},
+		"removed":     {surveyedReplica{hasUnitData: true, status: &control.Status{}}, false},
+		"empty":       {surveyedReplica{isMember: true, status: &control.Status{}}, false},
+		"quarantined": {surveyedReplica{isMember: true, hasUnitData: true, status: &control.Status{QuarantineReason: "the log is corrupt"}}, false},
+	} {
+		r := &test.replica
+		r.Name, r.Failure = "secondary", errSuperseded
+		device := replicatedDevice{Config: Config{OldReplicas: []string{r.Name}}, replicas: []*surveyedReplica{r}}
+		if device.acceptOldDisks(); r.IsOld != test.isAccepted {
+			t.Errorf("IsOld of the %s replica is %t", name, r.IsOld)
+		}
+	}
+}

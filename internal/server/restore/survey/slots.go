@@ -2,7 +2,6 @@ package survey
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -113,14 +112,6 @@ func (d *replicatedDevice) hasLeftPair(r *surveyedReplica) bool {
 		})
 }
 
-// isOutdatedSlotCopy reports whether the slot r has an intact copy of the unit, which has been evicted or retired.
-// An evicted copy and a former primary are in a resynchronization, which ListRisks reports.
-func (d *replicatedDevice) isOutdatedSlotCopy(r *surveyedReplica) bool {
-	slot, _ := d.findSlot(r.Name)
-	return slot.record.State != metadata.SlotFree && r.hasUnitData && r.status.History.IsSameAs(d.backupHistory) &&
-		(r.status.QuarantineReason == "" || r.status.IsIntactOldCopy)
-}
-
 // listLaterCopies returns a risk for each outdated copy that left the unit after the old one that the operator has chosen.
 func (d *replicatedDevice) listLaterCopies() (risks []Risk) {
 	chosen, _ := d.findSlot(d.newest.Name)
@@ -131,7 +122,7 @@ func (d *replicatedDevice) listLaterCopies() (risks []Risk) {
 		case !d.newest.IsOld || slot.Name == d.newest.Name:
 		case index < 0 && slot.status == nil && slot.record.IsReplacedIn(chosen.record.Unit) && slot.record.RetirementEpoch > max(epoch+1, chosen.record.RetirementEpoch):
 			cause = "does not answer"
-		case index >= 0 && errors.Is(d.replicas[index].Failure, errSuperseded) && d.isOutdatedSlotCopy(d.replicas[index]) && d.replicas[index].status.Mirror.Epoch > epoch:
+		case index >= 0 && d.isOutdatedCopy(d.replicas[index]) && d.replicas[index].status.Mirror.Epoch > epoch:
 			cause = "has a later copy, which --old-replica " + slot.Name + " uses"
 		}
 		if cause != "" {
