@@ -156,6 +156,7 @@ func (u *unit) initialize(isNew bool) error {
 		AcknowledgedCounter:  u.acknowledgedCounter,
 		OpenCounter:          u.store.FlushCounter(),
 		Divergence:           u.state.Divergence,
+		WasCompleteAtOpen:    !u.state.IsResynchronizing,
 		UnprovenBlockPath:    filepath.Join(u.settings.DataDirectory, unprovenBlockFileName),
 	})
 	u.updateMirroredSize(false)

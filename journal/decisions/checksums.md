@@ -42,8 +42,7 @@ What remains, for blocks that an earlier release wrote:
 - A block with more than one flipped bit is not repaired from a peer that is behind for an unknown time, such as an old disk whose last flush has left the log. The peer saves its copy in `unproven-blocks`.
   No rule can repair it in general. Take two runs, in one of which the block got a second version with the same CRC after the peer left. In both the cleaner then moves it, the records leave the log, and the sectors in which the versions differ are zeroed.
   Both disks are then equal in the two runs, and the copy is current in only one. The data cannot show that a block has a CRC trailer either: ext4 seeds it for each inode, and every block fits some seed.
-  The header of a write that the cleaner has not moved would date some blocks. That needs a counter at which the peer last had everything, and a new message; it was not built.
-  A second reader has [checked](#a-second-reading-of-the-older-blocks) both statements.
+  A second reader has [checked](#a-second-reading-of-the-older-blocks) that. A block that the cleaner has not moved is [dated by the header of its write](../bugs/unit/upgrade-with-absent-secondary-erases-intact-copy.md).
 - While the primary runs 0.4.0, a secondary that cannot read its copy keeps it if the CRCs are equal.
 - The start that upgrades a crashed store judges the last frames of the earlier release by their CRC.
 - If a ring loses both copies of a page whose entries have both functions, the rebuild must find each block's function. The parity solves 32 of those bits, and a search 12 more. Beyond that it needs a hint: the sweep notes each overwritten block in `keyed-blocks`, and a mirror's stored checksums serve too.
@@ -55,10 +54,9 @@ What remains, for blocks that an earlier release wrote:
 No other node can tell the runs apart: hosts keep no saved write, the servers see no overwrite, and a killed primary of 0.4.0 stores no record of its changes.
 So any rule that repairs the first run reverts a saved write in the second, as 0.4.0 does.
 
-**The partial fix is not small, and was not built.** The header dates the primary's version, but the peer left under 0.4.0, whose state has no counter of its last complete flush.
-Its store's counter is no substitute. An interrupted resynchronization raises that above the counter of a write which it has not reached, and only a record of the primary with the same counter excludes that.
-The search already uses such a record, and in the open case the log has lost it. The flag `is_resynchronizing` would exclude an interrupted one, but a returning secondary sets it before its hello,
-also while it still runs 0.4.0, and it says nothing about a counter of another history. So the fix needs a new stored field, a message, a test of the history and a search, and covers only the blocks that no cleaning has moved.
+**The partial fix was first judged too large, and then built.** The peer left under 0.4.0, whose state has no counter of its last complete flush, and an interrupted resynchronization raises its store's counter.
+The flag `is_resynchronizing` excludes that, but a returning secondary sets it before its hello. So the process remembers the flag of its start, and the primary's gaps exclude a counter of another history.
+Dating a moved block by its relocation was rejected: that record is in another segment, so a later version with the same CRC can have reused the slot unnoticed.
 
 **A larger distance than one bit was rejected.** Two bits would pass the script, with a risk of about 10^-8 for a block whose versions a guest has chosen. But any larger damage would remain, and so would the known issue.
 

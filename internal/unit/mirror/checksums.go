@@ -51,7 +51,22 @@ func (v *Volume) isOfAnotherHistory(peerCounter base.FlushCounter) bool {
 func (v *Volume) getPeerHistory(link *link, offset base.DeviceOffset) store.PeerHistory {
 	peer := store.PeerHistory{FlushCounter: base.FlushCounter(link.peerCounter), HasVersionOfOpen: v.hasPeerSavedBlock(link.PeerName, offset)}
 	peer.HasCRCVersions = v.options.Owner.GetCommonCounter() != 0 || peer.HasVersionOfOpen && !v.store.GetHasher().HasWrittenCRC()
+	peer.FirstSharedCounter = v.findFirstSharedCounter(peer.FlushCounter, link.isPeerComplete)
 	return peer
+}
+
+// findFirstSharedCounter implements store.PeerHistory.FirstSharedCounter. The counters between two gaps are of one history.
+// A peer that is not complete may have got peerCounter from an interrupted resynchronization.
+func (v *Volume) findFirstSharedCounter(peerCounter base.FlushCounter, isPeerComplete bool) (first base.FlushCounter) {
+	if !isPeerComplete || v.isOfAnotherHistory(peerCounter) {
+		return 0
+	}
+	for _, gap := range v.options.Owner.ListSkippedCounters() {
+		if gap.Last < peerCounter {
+			first = gap.Last + 1
+		}
+	}
+	return first
 }
 
 // mayHaveReadError judges the reply to a fetch of the block at offset. Release 0.4.0 gives no

@@ -175,6 +175,40 @@ func TestCounterOfAnotherHistoryClearsTheCommonCounter(t *testing.T) {
 	}
 }
 
+func TestOnlyACompletePeerSharesTheFlushesSinceTheLastGap(t *testing.T) {
+	t.Parallel()
+	const firstGapEnd, secondGapEnd = 1 << 40, 1 << 42
+	r := startUpgradedReplica(t, pkitest.NewAuthority(t), "a", 2)
+	r.skippedCounters = control.CounterGaps{{After: 100, Last: firstGapEnd}, {After: firstGapEnd + 1<<20, Last: secondGapEnd}}
+	r.RaiseFlushCounter(secondGapEnd + 10)
+	_, err := store.Sync(r)
+	require.NoError(t, err)
+	for peerCounter, expected := range map[base.FlushCounter]base.FlushCounter{
+		50: 0, firstGapEnd + 50: firstGapEnd + 1, firstGapEnd + 1<<20 + 5: firstGapEnd + 1, secondGapEnd / 2: 0, secondGapEnd + 5: secondGapEnd + 1, 2 * secondGapEnd: 0,
+	} {
+		require.Equal(t, r.volume.findFirstSharedCounter(peerCounter, true), expected)
+		require.Equal(t, r.volume.findFirstSharedCounter(peerCounter, false), 0)
+	}
+}
+
+func TestSecondaryIsCompleteOnlyWithTheCounterOfItsStart(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		wasComplete, expected bool
+		counter               base.FlushCounter
+	}{{true, true, 2}, {false, false, 2}, {true, false, 3}} {
+		authority := pkitest.NewAuthority(t)
+		primary, secondary := startUpgradedReplica(t, authority, "a", 2), startUpgradedReplica(t, authority, "b", 2)
+		secondary.volume.options.WasCompleteAtOpen = test.wasComplete
+		secondary.RaiseFlushCounter(test.counter)
+		_, err := store.Sync(secondary)
+		require.NoError(t, err)
+		startEpoch(1, primary, secondary)
+		primary.waitUntilSynchronized()
+		require.Equal(t, primary.volume.link.Load().isPeerComplete, test.expected)
+	}
+}
+
 func TestSecondaryTakesThePrimarysKeyOrGetsChecksumsForItsOwn(t *testing.T) {
 	runWithEachProtocol(t, func(t *testing.T, prepare func(...*testReplica)) {
 		for _, hasOwnKey := range []bool{false, true} {

@@ -34,6 +34,8 @@ type link struct {
 	needsBaseline bool
 	// ownKey is the checksum key in the hello, and peerKey that of a stream.TypeChecksumKey before the reply.
 	ownKey, peerKey datahash.Key
+	// isPeerComplete says that this message had stream.IsComplete.
+	isPeerComplete bool
 	// fetchedBlocks has the offsets that a peer without a key has read on this stream.
 	fetchedBlocks sync.Map
 	// checksumRecoveries has the sync.OnceValue of each region for which recoverChecksums has run.
@@ -165,7 +167,7 @@ func (l *link) receiveReplies() error {
 			return err
 		}
 		if reply.Type == stream.TypeChecksumKey {
-			l.peerKey = datahash.Key(reply.Value)
+			l.peerKey, l.isPeerComplete = datahash.Key(reply.Value), reply.Offset == stream.IsComplete
 		}
 		l.mutex.Lock()
 		request := l.requestsByID[reply.ID] // Zero for a heartbeat.

@@ -171,7 +171,11 @@ func (v *Volume) serveStream(slot context.Context, releaseSlot func(), socket *s
 		v.initializeKey(datahash.NoKey)
 	} else {
 		recordKey = v.initializeKey(*primary.ChecksumKey)
-		applier.outbox.Enqueue(stream.Message{Type: stream.TypeChecksumKey, Value: uint64(recordKey)})
+		announcement := stream.Message{Type: stream.TypeChecksumKey, Value: uint64(recordKey)}
+		if v.options.WasCompleteAtOpen && acceptance.Value == uint64(v.options.OpenCounter) {
+			announcement.Offset = stream.IsComplete
+		}
+		applier.outbox.Enqueue(announcement)
 	}
 	if transport.CarriesRecords {
 		applier.receiver = &records.Receiver{Store: v.store, Log: v.store.GetRecordLog(), Key: recordKey, ShouldInvalidate: v.shouldInvalidate}

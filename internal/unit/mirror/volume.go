@@ -85,6 +85,8 @@ type Options struct {
 	// OpenCounter is the flush counter with which Store was opened, and Divergence that in the unit's state then, or nil.
 	OpenCounter base.FlushCounter
 	Divergence  *Divergence
+	// WasCompleteAtOpen says that OpenCounter is not that of an unfinished resynchronization.
+	WasCompleteAtOpen bool
 	// UnprovenBlockPath is the sparse file in which a secondary saves the copies that its primary cannot judge.
 	UnprovenBlockPath string
 }

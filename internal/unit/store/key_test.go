@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -95,6 +96,60 @@ func TestLogProvesACRCOnlyIfItsBlockIsUnchangedSinceThePeersFlush(t *testing.T) 
 		for _, peerCounter := range []base.FlushCounter{12, 9} { // The store has never had the second.
 			require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(0), PeerHistory{FlushCounter: peerCounter}), peerCounter == 12)
 			require.Equal(t, matchesChecksum(t, store, 1, newTrailedBlock(1), PeerHistory{FlushCounter: peerCounter}), false)
+		}
+	})
+}
+
+// The second version of block 0 follows the peer's last flush, but its record is sealed first, and so keeps the previous counter.
+func TestWriteAfterThePeersFlushDoesNotPassByItsRecordsCounter(t *testing.T) {
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	createCRCStore(t, options, nil)
+	writeWithoutKey(t, options, func(store Store) {
+		require.NoError(t, errors.Join(store.Write(newTrailedBlock(1), 0), store.Write(newTrailedBlock(1), blockSize)))
+		store.RaiseFlushCounter(10)
+		syncStore(t, store)
+		store.RaiseFlushCounter(11)
+		require.NoError(t, store.Write(newTrailedBlock(2), 0))
+		log := store.(*logStore)
+		log.mutex.Lock()
+		_, err := log.acquireRecord(writeReserve, func() streamNumber { return mainStream + 1 })
+		log.mutex.Unlock()
+		require.NoError(t, err)
+		syncStore(t, store)
+	})
+	withStore(t, options, func(store Store) {
+		peer := PeerHistory{FlushCounter: 11, FirstSharedCounter: 1}
+		require.Equal(t, matchesChecksum(t, store, 0, newTrailedBlock(1), peer), false)
+		require.Equal(t, matchesChecksum(t, store, 1, newTrailedBlock(1), peer), true)
+	})
+}
+
+// No record has the peer's counter, as after the log has wrapped. Block 1 is written under an outdated counter, as by a resynchronization.
+func TestHeaderOfAWriteProvesACRCToAPeerWithALaterFlush(t *testing.T) {
+	options := Options{Directory: createMemoryDirectory(t), Size: regionSize, Engine: EngineLog}
+	createCRCStore(t, options, nil)
+	writeWithoutKey(t, options, func(store Store) {
+		for _, write := range []struct {
+			number  blockNumber
+			counter base.FlushCounter
+		}{{0, 10}, {2, 10}, {3, 20}, {1, 20}, {3, 20}, {2, 40}} {
+			require.NoError(t, store.Write(newTrailedBlock(1), write.number.offset()))
+			store.RaiseFlushCounter(write.counter)
+			syncStore(t, store)
+		}
+	})
+	withStore(t, options, func(store Store) {
+		for peer, expected := range map[PeerHistory][3]bool{
+			{FlushCounter: 30, FirstSharedCounter: 15}: {true, false, false},
+			{FlushCounter: 30, FirstSharedCounter: 25}: {},
+			{FlushCounter: 15, FirstSharedCounter: 1}:  {},
+			{FlushCounter: 30}:                         {},
+		} {
+			for number := range blockNumber(len(expected)) {
+				if actual := matchesChecksum(t, store, number, newTrailedBlock(1), peer); actual != expected[number] {
+					t.Errorf("MatchesChecksum of block %d is %t for %+v", number, actual, peer)
+				}
+			}
 		}
 	})
 }

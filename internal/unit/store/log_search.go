@@ -35,8 +35,8 @@ func (h *headerSearch) forgetBlock(number blockNumber) {
 
 // searchResult is what the log says about a block with an unresolved entry, or a CRC.
 type searchResult struct {
-	entry       indexEntry
-	peerCounter base.FlushCounter
+	entry indexEntry
+	peer  PeerHistory // Only its counters.
 	// writes are the logged writes that a value of entry describes.
 	writes []location
 	// newest is the result of the newest change in the log, that of record newestSequence. Every block starts as a hole.
@@ -44,11 +44,13 @@ type searchResult struct {
 	newestSequence sequenceNumber
 	// isNewestCurrent says that the log has every later record.
 	isNewestCurrent bool
-	// peerHasMissingRecords says that every record which the log has lost precedes the flush with peerCounter.
+	// peerHasMissingRecords says that every record which the log has lost precedes the peer's last flush.
 	peerHasMissingRecords bool
 	// lastChangeSequence is that of the newest write or deallocation in the log. With isUnchangedSincePeerFlush, none follows that flush.
 	lastChangeSequence        sequenceNumber
 	isUnchangedSincePeerFlush bool
+	// currentWrite is the record whose data slot the entry names, unless the cleaner has moved the block.
+	currentWrite recordSummary
 }
 
 func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, peer PeerHistory) (bool, error) {
@@ -79,7 +81,7 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 		if isMatch := hasContent(stored); isMatch || !ring.HasCRC(content, ring.Checksum(stored.getBlockChecksum(number))) || peer.FlushCounter == 0 {
 			return isMatch, nil
 		}
-		result, err := s.searchHeaders(number, entry, peer.FlushCounter) // A CRC counts if the peer has had that version.
+		result, err := s.searchHeaders(number, entry, peer) // A CRC counts if the peer has had that version.
 		return err == nil && result.isUnchangedSincePeerFlush, err
 	}
 	isMatch := func(stored location) bool {
@@ -89,7 +91,7 @@ func (s *logStore) MatchesChecksum(content []byte, offset base.DeviceOffset, pee
 	if slices.ContainsFunc(candidates, isMatch) {
 		return true, nil
 	}
-	result, err := s.searchHeaders(number, entry, peer.FlushCounter)
+	result, err := s.searchHeaders(number, entry, peer)
 	if err != nil {
 		return false, err
 	}
@@ -115,16 +117,17 @@ func (x *logIndex) listUnresolvedBlocks(region uint32) (numbers []blockNumber) {
 }
 
 // searchHeaders reads the whole log once for all entries of a region.
-func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCounter base.FlushCounter) (*searchResult, error) {
-	if result := s.findSearchResult(number, entry, peerCounter); result != nil {
+func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peer PeerHistory) (*searchResult, error) {
+	peer = PeerHistory{FlushCounter: peer.FlushCounter, FirstSharedCounter: peer.FirstSharedCounter}
+	if result := s.findSearchResult(number, entry, peer); result != nil {
 		return result, nil
 	}
 	s.search.mutex.Lock()
 	defer s.search.mutex.Unlock()
-	if result := s.findSearchResult(number, entry, peerCounter); result != nil {
+	if result := s.findSearchResult(number, entry, peer); result != nil {
 		return result, nil
 	}
-	scan, segmentCount := headerScan{region: number.region(), peerCounter: peerCounter, results: map[blockNumber]*searchResult{}}, 0
+	scan, segmentCount := headerScan{region: number.region(), flushes: flushScan{peer: peer}, results: map[blockNumber]*searchResult{}}, 0
 	err := s.accessIndex(func() error {
 		for neighbor := blockNumber(scan.region) * blocksPerRegion; neighbor.region() == scan.region; neighbor++ {
 			scan.results[neighbor] = &searchResult{entry: s.index.loadEntry(neighbor)}
@@ -141,10 +144,11 @@ func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCount
 		}
 	}
 	lastGap := scan.findLastGap()
+	lastShared := scan.flushes.findLastSharedSequence(&scan.foundSequences)
 	for _, result := range scan.results {
 		result.isNewestCurrent = result.newestSequence > lastGap || lastGap == 0
-		result.peerCounter, result.peerHasMissingRecords = peerCounter, scan.hasPeerCounter && scan.lastBeforePeerFlush > lastGap
-		result.isUnchangedSincePeerFlush = result.peerHasMissingRecords && result.lastChangeSequence <= scan.lastBeforePeerFlush
+		result.peer, result.peerHasMissingRecords = peer, lastShared > lastGap
+		result.isUnchangedSincePeerFlush = result.peerHasMissingRecords && result.lastChangeSequence <= lastShared || scan.flushes.isSharedWrite(result.currentWrite, lastShared)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -152,10 +156,10 @@ func (s *logStore) searchHeaders(number blockNumber, entry indexEntry, peerCount
 	return scan.results[number], nil
 }
 
-func (s *logStore) findSearchResult(number blockNumber, entry indexEntry, peerCounter base.FlushCounter) *searchResult {
+func (s *logStore) findSearchResult(number blockNumber, entry indexEntry, peer PeerHistory) *searchResult {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry && result.peerCounter == peerCounter {
+	if result := s.search.resultsByBlock[number]; result != nil && result.entry == entry && result.peer == peer {
 		return result
 	}
 	return nil
@@ -166,10 +170,7 @@ type headerScan struct {
 	region       uint32
 	results      map[blockNumber]*searchResult
 	lastSequence sequenceNumber
-	// hasPeerCounter says that a record has peerCounter, and lastBeforePeerFlush is the last that has a lower one.
-	peerCounter         base.FlushCounter
-	hasPeerCounter      bool
-	lastBeforePeerFlush sequenceNumber
+	flushes      flushScan
 	// A sequence number is ambiguous if a crash has left a torn commit with it.
 	foundSequences, ambiguousSequences roaring64.Bitmap
 }
@@ -181,10 +182,7 @@ func (h *headerScan) addHeader(header recordHeader) {
 	if !h.foundSequences.CheckedAdd(uint64(header.sequence)) {
 		h.ambiguousSequences.Add(uint64(header.sequence))
 	}
-	h.hasPeerCounter = h.hasPeerCounter || header.flushCounter == h.peerCounter
-	if header.flushCounter < h.peerCounter {
-		h.lastBeforePeerFlush = max(h.lastBeforePeerFlush, header.sequence)
-	}
+	h.flushes.addHeader(header)
 	for _, c := range header.changes {
 		for number := c.block; c.block.region() == h.region && number < c.block+blockNumber(c.blockCount); number++ {
 			result := h.results[number]
@@ -193,6 +191,9 @@ func (h *headerScan) addHeader(header recordHeader) {
 			}
 			if c.kind == changeWrite && result.entry.hasAnyValueOf(c.location) {
 				result.writes = append(result.writes, c.location)
+			}
+			if stored, _ := result.entry.resolveLocation(); c.kind == changeWrite && c.location == stored && header.sequence != 0 {
+				result.currentWrite = summarizeRecord(header)
 			}
 			if c.kind != changeRelocate {
 				result.lastChangeSequence = max(result.lastChangeSequence, header.sequence)

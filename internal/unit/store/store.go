@@ -81,6 +81,8 @@ type Store interface {
 type PeerHistory struct {
 	// FlushCounter is that of its store. If this store has had the same, the replica has every change before that flush.
 	FlushCounter base.FlushCounter
+	// FirstSharedCounter, unless it is 0, says the same of each flush of this store from that counter to FlushCounter.
+	FirstSharedCounter base.FlushCounter
 	// HasVersionOfOpen says that it has every change to the block that was flushed before this store was opened.
 	HasVersionOfOpen bool
 	// HasCRCVersions says that it has had each version whose checksum here is a CRC, which by itself identifies none.

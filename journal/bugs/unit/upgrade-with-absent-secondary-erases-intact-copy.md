@@ -9,8 +9,16 @@ The resynchronization invalidated the secondary's copy. Release 0.4.0 repairs th
 
 **Fix.** The damaged bytes are evidence too. A copy counts if it has the CRC and differs from them in one bit: two versions with one CRC differ in at least 4.
 
-**Cost.** One more read of a corrupt block.
+**A second fix, for larger damage.** A block that the cleaner has not moved lies behind the header of its write. If the flush counter rose after that record, to a value that the secondary has had, the secondary has had that version.
+A record with exactly its counter shows that. So does one with a lower counter after the same gap, if the secondary's is not from an interrupted resynchronization.
+It says so at the start of a stream, if it was in sync when its process started and its counter has not changed since. That needs no stored field.
 
-**What stays open.** Larger damage; the secondary then saves its copy in `unproven-blocks`. [The decision](../../decisions/checksums.md#older-blocks) has the proof that no rule can repair it in general.
+The header's own counter is no evidence. A resynchronization stores later versions under the counter that the store had before it, so an old disk of the former primary would seem to have them.
 
-**Test.** `TestOneFlippedBitIdentifiesACopyWithACRC`, and the script `upgrade_with_absent_secondary_erases_intact_copy`. Its `--two-bits` is an expected failure.
+**Cost.** One more read of a corrupt block. The search of the headers was made already.
+
+**What stays open.** Larger damage to a block that the cleaner has moved, or with a secondary that has begun a resynchronization before its start; the secondary then saves its copy in `unproven-blocks`.
+[The decision](../../decisions/checksums.md#older-blocks) has the proof that no rule can repair it in general.
+
+**Test.** `TestOneFlippedBitIdentifiesACopyWithACRC`, `TestHeaderOfAWriteProvesACRCToAPeerWithALaterFlush`, `TestOnlyACompletePeerSharesTheFlushesSinceTheLastGap`, `TestSecondaryIsCompleteOnlyWithTheCounterOfItsStart`,
+and the script `upgrade_with_absent_secondary_erases_intact_copy`, also with `--two-bits`. With `--moved` too, it is an expected failure.

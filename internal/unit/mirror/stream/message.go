@@ -75,6 +75,9 @@ const keepsConnection = 1
 // ReadFailed is the offset of the reply to a TypeFetch if the disk gave an error, which may be transient.
 const ReadFailed = 1 << 32
 
+// IsComplete is the offset of a TypeChecksumKey if the secondary has every change before the flush with its counter.
+const IsComplete = 1
+
 // NeedsBaseline is the offset of the reply to a hello if the secondary would accept records, but the stream carries none.
 const NeedsBaseline = 1
 
