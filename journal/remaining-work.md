@@ -10,8 +10,6 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## Losses without an attempt
 
-The fault model's entry on a ring sector with two blocks may have a remedy, a third copy of the table. It was not attempted.
-
 A running host could expose a restore that has found only removed units, by its receipt of a unit that the metadata lacks. The leader could then stop as it does for old metadata. That is not built, for two reasons.
 The receipt's key depends on the unit's designator, which the host does not send, so any host could stop the cluster. And an exact restore can lack a unit too, since `unit add` succeeds without an archive, so the stop needs an override.
 
@@ -21,7 +19,7 @@ Model testers saw or read these, and had no time to script them.
 
 - A failed `LogInAhead` is repeated only by a request.
 - In one rolling upgrade, an image with 4 KiB extents on a host without direct I/O took 40 s to recover from a unit's kill. It may have been only a backlog.
-- A repair was not repeated for a read that came 75 ms after its pair had synchronized. A flipped bit near the end of Pebble's log passes as a torn tail.
+- A repair was not repeated for a read that came 75 ms after its pair had synchronized.
 - `confirmEpoch` and `verifyLog` have fixed timeouts, which slow witnesses could always exceed.
 - `image clone` fails at once during a relocation. `import-diff` onto a draining unit fails only after it has applied its stream. A restore from a backup says that a deleted clone keeps its newest writes.
 - A failed probe of a restore unregisters its key, which might hide a target's restart. A refused `Truncate` invalidates a recorded handoff.
