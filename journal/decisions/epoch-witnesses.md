@@ -70,3 +70,4 @@ Machine 1 has server A and replica a, and machine 2 has server B and replica b. 
 B, C and b have the same memory, disks, clocks and connections in both runs, and receive the same messages. So they continue in the second too, without that write.
 Only a witness outside those three, a trusted clock, or a fixed machine that must never fail avoids this. `TestRevertThatBreaksNoConnectionPromotesAStaleReplica` finds that run in the model.
 A cut of under 2 s differs only by what B's clock shows. A bound on that gap would have to be below the 40 ms of a failover, so every pause would end the evidence.
+A second reader has checked the two runs. The last argument is one of cost, not a proof, but the frozen server alone keeps the known issue.

@@ -10,4 +10,6 @@ A model tester found it.
 
 **Cost.** Two netlink queries and one file in the runtime directory for each NBD connection of a system QEMU.
 
+**A second reading.** The case of a QEMU that its cgroup has frozen has neither a proof nor an attempt. The agent could read that cgroup's `cgroup.events`, as it reads the state of a stopped process.
+
 **Test.** The script `agent_restart_lets_block_copy_erase_its_source`.

@@ -10,4 +10,6 @@
 
 **What remains.** Within 20 s of a reconnection, or beside a lost connection that is unidentified, the new node may be a disk that reconnects, and a write of LUKS key material is a guest's.
 
+**A second reading.** That is no proof, and no fix was tried. Beside a connected node, the guard could refuse such a write in doubt too. That would fail only a guest that reconnects beside a second node, and begins with a write to its first 64 KiB.
+
 **Test.** The script `formatting_from_other_namespace_overwrites_raw_disk`.

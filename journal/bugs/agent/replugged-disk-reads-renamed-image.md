@@ -10,4 +10,6 @@ A model tester reproduced it.
 
 **Cost.** A reader of the renamed image reconnects one retry later, after 1-16 s. A refused `blockdev-add` that is repeated within 20 s, as `open-timeout` does, still gets the renamed image: [it equals a reconnection](../../decisions/users-of-an-image.md#a-socket-that-has-another-image).
 
+A second reader has checked that proof.
+
 **Test.** `test/reproductions/testdata/replugged_disk_reads_renamed_image.py`

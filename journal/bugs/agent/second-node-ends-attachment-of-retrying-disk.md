@@ -12,4 +12,6 @@
 
 **What remains.** The milliseconds between the close of a socket and a first attempt that succeeds.
 
+**A second reading.** That has neither a proof nor an attempt. Keeping the attachment for a second after every closed socket would narrow it, and delay each command that follows an unplug.
+
 **Test.** The script `second_node_ends_attachment_of_retrying_disk`.

@@ -10,4 +10,6 @@ A model tester found it by reading.
 
 **Cost.** Both commands read that snapshot once in full. A stream that 0.4.0 or Ceph has written still has no id.
 
+**Why that stays open.** Such a stream names its base, and has none of that base's data. So two sources with different snapshots of one name can write the same stream, of which one is right for the importer's base. Refusing both would end every chain from Ceph.
+
 **Test.** `TestDifferenceFromASnapshotOfRelease040NeedsAnEqualBase`

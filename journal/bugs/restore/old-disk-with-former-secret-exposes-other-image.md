@@ -13,4 +13,6 @@ Unmapping every block that the metadata lists as zeroed would need no format, bu
 
 **What stays open.** A label that 0.4.0 wrote has no copy. Its disk has a flush counter, but that release recorded none with a zeroing, so nothing relates the two.
 
+A second reader has checked that: the disks from before and after a zeroing differ only in that label and in data that a guest could have written.
+
 **Test.** `TestLabelOfAnotherKeyHasItsZeroingStamp`, and the script `old_disk_with_former_secret_exposes_other_image`.

@@ -7,7 +7,9 @@ and a resynchronization copies that to the secondary.
 
 **Cause.** Two tables that agree outvote the third, and the repair then rewrites it.
 
-**Why it is open.** It was found after the last fixes, and none was attempted. The same bytes result from damage to the third table alone, which must be repaired.
-Only the log or a peer could decide, and it needs a disk that loses a flushed write.
+**Why it is open.** The tables have the same bytes after one of them alone has lost a write, which must be repaired.
+One fix was tried: an entry whose `index` and `copies.v1` name different slots of the log counts as unresolved. One outdated table then gave `EIO` without a mirror, and `TestDamagedSectorOfEachTableInTurnLosesNothing` failed.
+
+That is no proof. The headers could order two writes that both remain in the log, though not a discard or a block that the cleaner has moved. A start would then have to search the log before it repairs any table, which was not built.
 
 **Test.** The script, as an expected failure.
