@@ -29,14 +29,20 @@ type SpreadStep struct {
 	HasSnapshot bool
 }
 
-// FindSpreadStep returns the zero SpreadStep once every ready unit that can store a snapshot has its extents or a copy.
+// FindSpreadStep returns the zero SpreadStep once every unit in service that can store a snapshot has its extents or a copy.
+// It fails if the only others are units that the leader has not taken over yet.
 func (s *State) FindSpreadStep(snapshot Snapshot) (SpreadStep, error) {
 	template, _ := s.files.Get(snapshot.ImageID)
+	var readinessErr error
 	for _, unit := range s.listAllocatableUnits() {
-		if slices.Contains(s.ListFileUnits(snapshot.File), unit.ID) || unit.checkSupportsLayers() != nil || !s.IsUnitReady(unit) {
+		if slices.Contains(s.ListFileUnits(snapshot.File), unit.ID) || unit.checkSupportsLayers() != nil || unit.Status != UnitInService {
 			continue
 		}
 		if slices.ContainsFunc(s.listFlatCopies(snapshot.ID), func(other Snapshot) bool { return other.HomeUnit == unit.ID }) {
+			continue
+		}
+		if err := s.checkUnitReady(unit); err != nil {
+			readinessErr = err
 			continue
 		}
 		if snapshot.Placement.Striped { // Its clone would be striped too, and could not be relocated.
@@ -56,7 +62,7 @@ func (s *State) FindSpreadStep(snapshot Snapshot) (SpreadStep, error) {
 			return SpreadStep{unit.ID, name, image.ID, hasSnapshot}, nil
 		}
 	}
-	return SpreadStep{}, nil
+	return SpreadStep{}, readinessErr
 }
 
 // recordCopy follows the creation of clone, which it makes watched.

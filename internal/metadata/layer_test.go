@@ -156,6 +156,18 @@ func TestSpreadOfStripedSnapshotCreatesNoClone(t *testing.T) {
 	requireEqual(f, "is refused", errors.Is(err, ErrInvalid), true)
 }
 
+func TestSpreadIsNotDoneBeforeANewLeaderHasTakenOverTheUnits(t *testing.T) {
+	f := newFixture(t, 2)
+	snapshot, err := f.GetSnapshot(f.createSnapshot(f.createImageOn("image", 1), "first"))
+	requireEqual(f, "GetSnapshot error", err, nil)
+	mustApply(f, BeginTerm{Term: 2})
+	_, err = f.FindSpreadStep(snapshot)
+	requireEqual(f, "is refused", errors.Is(err, ErrUnitUnavailable), true)
+	mustApply(f, ActivateUnit{Unit: 2})
+	step, _ := f.FindSpreadStep(snapshot)
+	requireEqual(f, "the unit of the next copy", step.Unit, 2)
+}
+
 func TestNewTermAbandonsPreparedLayers(t *testing.T) {
 	f := newFixture(t, 1)
 	image := f.createImage("image")
