@@ -122,7 +122,6 @@ All are on ([decision](decisions/image-limits.md)). So is the [pacing of large t
 
 | Test | What happened |
 |---|---|
-| `TestPairMatchesItsModel`, and other tests of a pair in package `unit` | Under the race detector at a load of 260 or more, a replica was silent for 1.2 s. They have no leader that would start the next epoch. Fewer parallel tests make that rarer, not impossible |
 | `TestLIO` | At a load of 350, its emulated target missed the 5 s of a login, and the timeout of `check` |
 | `TestBackupIsRolledForwardUnlessLaterChangesAreDiscarded` | A wait for host `(unknown)`. A command's key is now archived first, but no test forces that race |
 

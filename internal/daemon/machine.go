@@ -21,6 +21,8 @@ type Machine struct {
 	LogFS vfs.FS
 	// WaitForDisk precedes each write of a unit's state file. It returns at once on a real machine.
 	WaitForDisk func()
+	// IgnoresMirrorSilence keeps a primary's stream to a silent secondary while it returns true. It is nil on a real machine.
+	IgnoresMirrorSilence func() bool
 }
 
 // Network opens TCP connections.

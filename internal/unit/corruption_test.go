@@ -210,7 +210,7 @@ func TestPeerThatLacksAFlushIsUsedForRepairsUnlessItIsOld(t *testing.T) {
 			restoreDisk := func(bool) { secondary.Start() }
 			if witness == "None" { // The flush is never acknowledged.
 				host := logIn(t, u, 1)
-				partitionMirror(t, primary)
+				primary.SetMirrorHeld(true)
 				host.startCommand(newFlush())
 				testcluster.WaitUntil(t, "the primary is ahead", func() bool {
 					return u.GetStatus(0).Mirror.LocalFlushCounter > u.Request.Identity.MinimumFlushCounter
@@ -277,7 +277,7 @@ func TestRepairNeitherAddsNorRemovesAnUnflushedWrite(t *testing.T) {
 				host := registerKey(t, u, 1)
 				host.saveBlocks(0, 257, 1)
 				if test.holderIndex == 0 {
-					partitionMirror(t, primary)
+					primary.SetMirrorHeld(true)
 				}
 				require.NoError(t, primary.Faults.SetFaults(t.Context(), control.Faults{IsCacheVolatile: test.holderIndex == 1}))
 				require.NoError(t, host.runCommand(newWrite(0, 1, 2)))

@@ -15,7 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/unit/store"
 )
 
-// maxParallelTestCount is the default of -parallel. All daemons share this process, and no leader restarts a stream that ends after 1.2 s of starvation.
+// maxParallelTestCount is the default of -parallel. All daemons share this process, and would starve each other for longer than their timeouts.
 const maxParallelTestCount = 12
 
 // TestMain runs the tests with the engine that the environment selects. Without

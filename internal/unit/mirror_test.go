@@ -13,17 +13,12 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/iscsi"
 	"github.com/fencefs/fencefs/internal/iscsi/initiator"
-	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
 	"github.com/fencefs/fencefs/internal/unit/control"
 	"github.com/fencefs/fencefs/internal/unit/unittest"
 )
-
-func partitionMirror(t *testing.T, process *unittest.Process) {
-	require.NoError(t, netfault.SetHeld(t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, true))
-}
 
 func waitUntilBlocked(t *testing.T, u *unittest.Unit) {
 	testcluster.WaitUntil(t, "the primary is blocked", func() bool { return u.GetStatus(0).Mirror.State == control.MirrorBlocked })
@@ -84,7 +79,7 @@ func TestDeposedPrimaryAnswersNothing(t *testing.T) {
 
 func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
-	partitionMirror(t, u.Processes[0])
+	u.Processes[0].SetMirrorHeld(true)
 	u.Record = control.PlanReplicaSet(u.Record, u.Request.Identity, [2]*control.Status{nil, u.GetStatus(1)})
 	require.NoError(t, u.Reconcile(1))
 
@@ -103,7 +98,7 @@ func TestDeposedPrimaryAcceptsNoLogin(t *testing.T) {
 func TestPrimaryContinuesAloneOnlyInANewEpoch(t *testing.T) {
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
-	partitionMirror(t, u.Processes[1])
+	u.Processes[1].SetMirrorHeld(true)
 	require.NoError(t, host.runCommand(newWrite(0, 1, 1)))
 	result := host.startCommand(newFlush())
 	waitUntilBlocked(t, u)
@@ -433,7 +428,7 @@ func TestRepliesThatWaitForTheMirrorAreBounded(t *testing.T) {
 	const blockCount = 16 << 20 / base.BlockSize
 	u := unittest.StartUnit(t, 2)
 	host := registerKey(t, u, 1)
-	partitionMirror(t, u.Processes[1])
+	u.Processes[1].SetMirrorHeld(true)
 	for range 4 { // These announce a transfer length of 0.
 		host.Enqueue(&initiator.Command{CDB: newRead(0, blockCount).CDB, Completer: initiator.CompleterFunc(func(*initiator.Command, error) {})})
 	}

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/fencefs/fencefs/internal/base"
-	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/scsi"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -248,13 +247,13 @@ func (m *pairModel) breakStream() {
 	if !m.unit.Record.IsRedundant() {
 		return
 	}
-	partitionMirror(m.t, secondary)
-	partitionMirror(m.t, primary)
+	secondary.SetMirrorHeld(true)
+	primary.SetMirrorHeld(true)
 	m.changeBlocks()
 	m.damageTable()
 	m.waitUntilBlocked()
 	for _, process := range m.unit.Processes {
-		require.NoError(m.t, netfault.SetHeld(m.t.Context(), process.Faults.MetricsURL+control.MirrorGatePath, false))
+		process.SetMirrorHeld(false)
 	}
 	if m.random.IntN(2) == 0 {
 		m.stopPrimary()

@@ -149,6 +149,7 @@ func (u *unit) initialize(isNew bool) error {
 		Credentials:          u.node.Credentials,
 		Dial:                 u.node.Machine.Network.DialContext,
 		Gate:                 u.faults.mirrorGate,
+		IgnoresSilence:       u.node.Machine.IgnoresMirrorSilence,
 		Logger:               u.node.Logger,
 		Watchdog:             &u.watchdog,
 		AllowsCleartext:      u.settings.MirrorCleartext,

@@ -147,7 +147,7 @@ func startReplica(t *testing.T, authority *pkitest.Authority, name string, store
 	r.volume = NewVolume(Options{
 		Store: r, Owner: r, Credentials: authority.IssueCredentials(pki.RoleUnit, name), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		ResyncBytesPerSecond: 1 << 30, AcknowledgedCounter: new(control.WitnessCounter), UnprovenBlockPath: filepath.Join(t.TempDir(), "unproven"),
-		IgnoresSilence: true,
+		IgnoresSilence: func() bool { return true },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)

@@ -78,8 +78,8 @@ type Options struct {
 	ResyncBytesPerSecond uint64
 	// ReplyTimeout defaults to replyTimeout.
 	ReplyTimeout time.Duration
-	// IgnoresSilence keeps the stream to a silent secondary. It suits a pair without a leader, which would start the next epoch.
-	IgnoresSilence bool
+	// IgnoresSilence is optional, and keeps the stream to a silent secondary while it returns true. It suits a pair without a leader, which would start the next epoch.
+	IgnoresSilence func() bool
 	// AcknowledgedCounter receives the flush counter of each flush before it is acknowledged.
 	AcknowledgedCounter *control.WitnessCounter
 	// OpenCounter is the flush counter with which Store was opened, and Divergence that in the unit's state then, or nil.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 	"github.com/fencefs/fencefs/internal/config"
 	"github.com/fencefs/fencefs/internal/daemon"
+	"github.com/fencefs/fencefs/internal/netfault"
 	"github.com/fencefs/fencefs/internal/pki"
 	"github.com/fencefs/fencefs/internal/pki/pkitest"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -48,6 +50,9 @@ type Process struct {
 	t      testing.TB
 	cancel context.CancelFunc
 	result chan error // Nil while the daemon is stopped.
+	// peer is the other replica of a pair, or nil.
+	peer         *Process
+	isMirrorHeld atomic.Bool
 }
 
 // newProcess gives each daemon its own loopback address, so that its ports stay free across restarts.
@@ -85,7 +90,18 @@ func (p *Process) openNode() (node *daemon.Node) {
 	if err != nil {
 		p.t.Fatal(err)
 	}
+	// Without a partition only starvation makes a replica silent, and no leader would start the next epoch.
+	node.Machine.IgnoresMirrorSilence = func() bool { return !p.isMirrorHeld.Load() && (p.peer == nil || !p.peer.isMirrorHeld.Load()) }
 	return node
+}
+
+// SetMirrorHeld starts or ends a silent partition from the other replica. Wait also ends it.
+func (p *Process) SetMirrorHeld(isHeld bool) {
+	p.t.Helper()
+	p.isMirrorHeld.Store(isHeld)
+	if err := netfault.SetHeld(p.t.Context(), p.Faults.MetricsURL+control.MirrorGatePath, isHeld); err != nil {
+		p.t.Fatal(err)
+	}
 }
 
 // RunUntilExit runs a daemon that is expected to refuse its start, and returns its error.
@@ -131,6 +147,7 @@ func (p *Process) Wait() error {
 	defer http.DefaultClient.CloseIdleConnections()
 	err := <-p.result
 	p.result = nil
+	p.isMirrorHeld.Store(false)
 	return err
 }
 
@@ -175,9 +192,14 @@ func StartUnitInHistory(t testing.TB, replicaCount int, history base.History) *U
 		settings := &p.Settings
 		settings.Name, settings.RuntimeDirectory = fmt.Sprint("replica", index), t.TempDir()
 		settings.CredentialsFile = authority.IssueFile(pki.RoleUnit, settings.Name)
-		p.Start()
 		u.Processes = append(u.Processes, p)
 		u.Replicas = append(u.Replicas, control.Replica{Name: settings.Name, Portal: settings.ISCSIAddress, MirrorAddress: settings.MirrorAddress})
+	}
+	if replicaCount == 2 {
+		u.Processes[0].peer, u.Processes[1].peer = u.Processes[1], u.Processes[0]
+	}
+	for _, p := range u.Processes {
+		p.Start()
 	}
 	u.Record.Epoch = control.Epoch(replicaCount - 1)
 

@@ -9,3 +9,6 @@ A run of CI under the race detector, at a load of 200, showed it once.
 **Fix.** Their replicas set `IgnoresSilence`. No assertion has changed.
 
 **Test.** A second model checked that other tests still fail without the detection of silence, and without heartbeats.
+
+The pairs of package `unit` had the same cause: at a load of 900 under the race detector, one seed of `TestPairMatchesItsModel` and three cases of `TestTwoDamagedTablesOfTheRingLoseNothing` failed.
+Some of those tests need the detection, so their replicas ignore silence only while neither is partitioned.

@@ -39,8 +39,8 @@ var errPeerSilent = fmt.Errorf("the peer has sent nothing for %v", maxSilentInte
 // Socket measures for how long its peer has been silent.
 type Socket struct {
 	net.Conn
-	// IgnoresSilence may be set before OpenTransport.
-	IgnoresSilence bool
+	// IgnoresSilence may be set before OpenTransport. CloseIfSilent does nothing while it returns true.
+	IgnoresSilence func() bool
 
 	raw    *rawsocket.Conn
 	reader *bufio.Reader // For the handshake. Large reads bypass its buffer.
@@ -83,6 +83,9 @@ func NewSocket(conn net.Conn, gate *netfault.Gate) *Socket {
 // CloseIfSilent closes the socket if the peer is silent. Under CPU starvation
 // a Read can run seconds after its bytes have arrived, so the kernel's queue counts too.
 func (s *Socket) CloseIfSilent() {
+	if s.IgnoresSilence != nil && s.IgnoresSilence() {
+		return
+	}
 	isOverdue := func() bool { return s.silentIntervalCount.Load() > maxSilentIntervalCount }
 	if isOverdue() && (!s.isReceiving.Load() || !s.hasUnreadBytes()) && isOverdue() {
 		s.CloseWithCause(errPeerSilent)
@@ -226,7 +229,7 @@ func OpenTransport(socket *Socket, role Role, config *tls.Config, protocols []st
 	newConn, peerRole := tls.Client, RoleSecondary
 	if role == RoleSecondary {
 		newConn, peerRole = tls.Server, RolePrimary
-	} else if !socket.IgnoresSilence {
+	} else {
 		go socket.RepeatUntilClosed(socket.CloseIfSilent)
 	}
 	conn := newConn(socket, config)
