@@ -10,8 +10,8 @@ Pass `-count=1` to `go test` after a change of these variables.
 
 ## Losses without an attempt
 
-A running host could expose a restore that has found only removed units, by its receipt of a unit that the metadata lacks. The leader could then stop as it does for old metadata. That is not built, for two reasons.
-The receipt's key depends on the unit's designator, which the host does not send, so any host could stop the cluster. And an exact restore can lack a unit too, since `unit add` succeeds without an archive, so the stop needs an override.
+Three narrow cases of the agent have neither an attempt nor a proof. Their files name a remedy: [formatting after a reconnection](bugs/agent/formatting-from-other-namespace-overwrites-raw-disk.md),
+[a frozen QEMU](bugs/agent/agent-restart-lets-block-copy-erase-its-source.md), and [a second node's close](bugs/agent/second-node-ends-attachment-of-retrying-disk.md).
 
 ## Suspected bugs
 

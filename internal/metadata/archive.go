@@ -46,6 +46,8 @@ type Archive struct {
 	RemovedUnitNames []string
 	// IsConfirmed is set only in a backup, if no reverted server can undo any of its commands.
 	IsConfirmed bool
+	// ClaimsAllUnits says that the cluster was restored, and that no restore has left out a later unit or accepted the loss of one.
+	ClaimsAllUnits bool `since:"8"`
 }
 
 // UnitArchive is one unit's part of the archive's state.

@@ -89,6 +89,25 @@ func TestZeroingHistoryIsBoundedAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestLaterUnitRefutesOnlyRestoresThatAcceptedNoLoss(t *testing.T) {
+	f, id := newArchivedFixture(t)
+	receipt := base.FlushReceipt{Counter: 1}
+	requireEqual(f, "refutation without a restore", f.RefutesRestore(id+1, receipt), false)
+	for index, expected := range []bool{true, true, false, false} {
+		unit, _ := f.GetUnit(id)
+		_, err := f.PrepareArchiveRestore(ArchiveRestoreInput{
+			History: base.NewSuccessorHistory(f.GetHistory()), Term: f.Term() + RestoreTermGap, MayLackUnits: index == 2,
+			Units: map[base.UnitID]ArchivedUnit{id: {Replicas: unit.Replicas, Mirror: unit.Mirror}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireEqual(f, "refutation by a later unit", f.RefutesRestore(id+1, receipt), expected)
+		requireEqual(f, "refutation by a known unit", f.RefutesRestore(id, receipt), false)
+		requireEqual(f, "refutation without a flush", f.RefutesRestore(id+1, base.FlushReceipt{}), false)
+	}
+}
+
 func TestArchiveRestoreKeepsCommittedExtentsOutsideForeignRanges(t *testing.T) {
 	f, id := newArchivedFixture(t)
 	client := f.connectNative("host0")

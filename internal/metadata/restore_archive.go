@@ -35,6 +35,8 @@ type ArchiveRestoreInput struct {
 	// ReleasesAreas is for a state that is older than the archives, whose areas may have had other owners since.
 	// The operator has chosen it over the later changes, so later snapshots and clones are deleted.
 	ReleasesAreas bool
+	// MayLackUnits says that the restore has left out a unit that the state lacks, or that the operator accepts the loss of later ones.
+	MayLackUnits bool
 }
 
 // PrepareArchiveRestore is PrepareRestore for a state whose archive is active. It infers nothing: no reply has exposed
@@ -42,6 +44,8 @@ type ArchiveRestoreInput struct {
 func (s *State) PrepareArchiveRestore(input ArchiveRestoreInput) (RestoreReport, error) {
 	defer s.undo.Commit()
 	s.SetHistory(input.History)
+	isFirstRestore := len(input.History.Predecessors) <= 1 // The hosts keep their receipts of the units that an earlier one has left out.
+	s.last.Archive.ClaimsAllUnits = s.GetClusterVersion() >= base.ClusterVersion8 && !input.MayLackUnits && (isFirstRestore || s.last.Archive.ClaimsAllUnits)
 	s.endClientState()
 	for _, relocation := range s.relocations.Values() {
 		s.endRelocation(relocation, false)

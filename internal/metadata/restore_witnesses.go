@@ -125,3 +125,8 @@ func (s *State) endWitnessWait(id base.ClientID) {
 		s.hosts.Set(host.Name, host)
 	}
 }
+
+// RefutesRestore reports whether a host's receipt of unit id shows that a restore has missed that unit, which may have a longer archive.
+func (s *State) RefutesRestore(id base.UnitID, receipt base.FlushReceipt) bool {
+	return s.last.Archive.ClaimsAllUnits && id > s.last.Unit && receipt.Counter != 0
+}

@@ -135,6 +135,10 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Cause = "a server is silent or has lost its disk, and too few replicas answer to show that no reverted server has lost a change of the unit's in-sync set"
 		finding.Remedy = "start the silent server or the silent replicas, which loses nothing. Run 'fencefs server remove' for a server that cannot return, and 'fencefs unit remove-replica --force' for such a replica"
 		finding.Loss = "nothing, unless another server has been reverted to a snapshot: then any writes that a silent replica saved alone"
+	case units.WaitForLaterUnit:
+		finding.Cause = "a host has used a later unit that the restore did not find, so the restored metadata is old"
+		finding.Remedy = "stop the units that had been removed, list the present ones in config.toml, and repeat 'fencefs server restore'. If those are lost, repeat it with --accept-data-loss"
+		finding.Loss = "the changes since the last restore. With that flag, the changes that only the later units have"
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"
 		finding.Remedy = fmt.Sprintf("stop the guests, and restore the units' archive: see 'fencefs server restore --help'. In case they have none, first save this state with 'fencefs backup --server %s FILE'", l.name)

@@ -14,6 +14,9 @@ func (s *service) CompanionV1RecordReceipts(_ context.Context, arguments *compan
 		if c.GetClusterVersion() < base.ClusterVersion7 {
 			return companion.ERR_UNSUPPORTED
 		}
+		if arguments.EndedKey != 0 && !c.Units.ConfirmRestore(c.client, arguments.GetReceipts()) {
+			return companion.ERR_DELAY
+		}
 		return c.Units.RecordReceipts(s.host, arguments.GetReceipts(), base.Key(arguments.EndedKey))
 	})
 }

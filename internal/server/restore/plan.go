@@ -24,6 +24,8 @@ type archivePlanner struct {
 	found  *searchResult
 	// isRewind is set if the base is a backup that the operator prefers to the later archive.
 	isRewind bool
+	// acceptsLoss is set if the operator has passed a flag that gives up later changes.
+	acceptsLoss bool
 }
 
 // unitReading is what the copy of a unit that the restore uses has now.
@@ -137,6 +139,7 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 	}
 	p.describeSource(&plan)
 	input := metadata.ArchiveRestoreInput{History: p.History, Term: p.Term, HighestKey: p.HighestKey, Units: map[base.UnitID]metadata.ArchivedUnit{}, ReleasesAreas: p.isRewind}
+	input.MayLackUnits = p.acceptsLoss || slices.ContainsFunc(p.Units, p.isLeftOut)
 	hasAdvanced := p.hasAdvanced(readings)
 	for _, r := range readings {
 		if r.failure != nil {
@@ -163,6 +166,12 @@ func (p *archivePlanner) makePlan(readings []unitReading) (survey.Plan, error) {
 		p.assessLayers(&plan)
 	}
 	return plan, err
+}
+
+// isLeftOut reports whether the configuration or a URL names a unit that the base lacks. One that has the name of a unit of the base must answer as another.
+func (p *archivePlanner) isLeftOut(unit *survey.Unit) bool {
+	_, err := p.Base.LookupUnit(unit.Name)
+	return unit.ID == 0 && (err != nil || unit.Failure == nil)
 }
 
 func (p *archivePlanner) findWitnesses(r unitReading) metadata.RestoredWitnesses {

@@ -109,7 +109,8 @@ func (r *restorer) attemptRestore(ctx context.Context) (plan survey.Plan, err er
 	if isRewind {
 		s.Latest = found.state
 	}
-	return r.restoreArchivedState(ctx, &archivePlanner{Survey: s, access: r.access, found: found, isRewind: isRewind})
+	acceptsLoss := r.AcceptsDataLoss || r.DiscardsLaterChanges || len(r.LostUnits)+len(r.LostReplicas)+len(r.OldReplicas) > 0
+	return r.restoreArchivedState(ctx, &archivePlanner{Survey: s, access: r.access, found: found, isRewind: isRewind, acceptsLoss: acceptsLoss})
 }
 
 // selectBase returns the state to restore. A backup of one server can have commands that a revert has

@@ -35,6 +35,8 @@ type archiveTracker struct {
 	snapshotSize atomic.Uint64
 	// isAhead is set for the rest of the term once a unit has shown the metadata to be old.
 	isAhead atomic.Bool
+	// lacksUnit is set with isAhead if a host has shown that instead.
+	lacksUnit atomic.Bool
 	// hasRejection is set for the rest of the term once a unit has rejected a write. Until then no waiting reply lists the units.
 	hasRejection atomic.Bool
 }

@@ -98,6 +98,8 @@ const (
 	WaitForHosts
 	// WaitForEpochWitnesses is a replica that cannot continue alone while a server and too many replicas are silent.
 	WaitForEpochWitnesses
+	// WaitForLaterUnit is any unit of a restored cluster, once a host has shown that the restore has missed a later one.
+	WaitForLaterUnit
 )
 
 // Wait is the cause of a unit's wait, and the replica that it concerns.
@@ -111,6 +113,8 @@ func (m *Manager) DiagnoseUnit(state *metadata.State, unit metadata.Unit) Wait {
 	primary := unit.GetPrimary()
 	l, found := m.links.find(unit.ID)
 	switch {
+	case m.archive.lacksUnit.Load():
+		return Wait{WaitForLaterUnit, primary}
 	case found && l.isAheadOfMetadata.Load():
 		return Wait{WaitForRestore, primary}
 	case unit.HasUnverifiedReplicaSet() && m.diagnoseVerification(unit).Kind != WaitNone:

@@ -53,6 +53,26 @@ func (m *Manager) RecordReceipts(host string, receipts map[base.UnitID]base.Flus
 	return err
 }
 
+// ConfirmRestore precedes RecordReceipts of an ended key. If client has used a unit that a restore has missed, it stops the term
+// as for old metadata. The client then gets no key, and so presents that receipt to every later leader.
+//
+// Such a receipt cannot be verified, because its key depends on the unit's designator. So it counts only from a client that the restore awaits.
+func (m *Manager) ConfirmRestore(client metadata.Client, receipts map[base.UnitID]base.FlushReceipt) (isAccepted bool) {
+	isAccepted = true
+	m.leader.View(func(state *metadata.State) {
+		for id, receipt := range receipts {
+			if state.RefutesRestore(id, receipt) && state.IsRestoredWitness(client) {
+				isAccepted = false
+			}
+		}
+	})
+	if !isAccepted && !m.archive.lacksUnit.Swap(true) {
+		m.archive.isAhead.Store(true)
+		m.config.Logger.Error("a host has used a unit that the restored metadata lacks; see 'fencefs recover'", "host", client.Host)
+	}
+	return isAccepted
+}
+
 // VerifyReceipts returns what RecordReceipts would log.
 func (m *Manager) VerifyReceipts(host string, receipts map[base.UnitID]base.FlushReceipt, endedKey base.Key) (command metadata.RecordReceipts) {
 	m.leader.View(func(state *metadata.State) {
