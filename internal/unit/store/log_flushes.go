@@ -6,10 +6,9 @@ import (
 	"github.com/fencefs/fencefs/internal/base"
 )
 
-// A peer has the changes that precede its last flush. This file finds the records that have only such changes.
-//
-// A lower flush counter does not show that. A record that is sealed while another stream's is open
-// keeps the previous counter, although it can have writes from after RaiseFlushCounter (see sealRecord).
+// This file finds the records that precede a peer's last flush. The peer has their changes, except one whose writer still waited for
+// the stream then, which the log does not record (a known issue). A lower flush counter does not show that order: a record that is sealed
+// while another stream's is open keeps the previous counter, although it can have writes from after RaiseFlushCounter (see sealRecord).
 
 // recordSummary is the part of a header that orders it among the flushes.
 type recordSummary struct {

@@ -10,4 +10,7 @@ Release 0.4.0 does so for every block that the secondary lacks. Without the dati
 It therefore follows the write in the primary's log, but precedes it on the stream. `precedesFlush` concludes from the log's order that a secondary with that flush has the write.
 The log does not record when a write was sent.
 
+**Why the dating stays.** Without it, every such block of an absent secondary gives `EIO`. With it, a block is wrong only if it also has its former version's CRC, and its last write waited at that moment; 0.4.0 needs only the CRC.
+Ignoring the last flushes would make it rarer, but nothing bounds how many can overtake a writer. That was not built.
+
 **Test.** The script `flush_overtakes_write_and_dates_stale_copy`, which depends on a race.

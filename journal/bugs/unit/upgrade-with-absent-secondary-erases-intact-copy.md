@@ -9,7 +9,8 @@ The resynchronization invalidated the secondary's copy. Release 0.4.0 repairs th
 
 **Fix.** The damaged bytes are evidence too. A copy counts if it has the CRC and differs from them in one bit: two versions with one CRC differ in at least 4.
 
-**A second fix, for larger damage.** A block that the cleaner has not moved lies behind the header of its write. If the flush counter rose after that record, to a value that the secondary has had, the secondary has had that version.
+**A second fix, for larger damage.** A block that the cleaner has not moved lies behind the header of its write. If the flush counter rose after that record, to a value that the secondary has had, the secondary has had that version,
+unless [that flush overtook the write](flush-overtakes-write-and-dates-stale-copy.md) on a congested stream.
 A record with exactly its counter shows that. So does one with a lower counter after the same gap, if the secondary's is not from an interrupted resynchronization.
 It says so at the start of a stream, if it was in sync when its process started and its counter has not changed since. That needs no stored field.
 
