@@ -52,13 +52,29 @@ func (sets quorumSets) isQuorum(witnesses []*replica, margin int, isCounted func
 	return true
 }
 
+// awaitsDiskRecord reports whether member has Disk 0 although it answers, or has not had failureTimeout to do so.
+// Such a member never counts in isOverHalf, and an announced set cannot be withdrawn.
+func (m *Manager) awaitsDiskRecord(member metadata.Witness) bool {
+	if member.Disk != 0 {
+		return false
+	}
+	l, found := m.links.find(member.Unit)
+	if !found {
+		return true
+	}
+	unit, _, _ := m.getUnit(member.Unit)
+	_, areKnown := l.listStatuses(unit)
+	status := m.GetReplicaStatus(member.Unit, member.Name)
+	return !areKnown || status != nil && status.DiskID != 0
+}
+
 // updateWitnessSet makes one attempt to let the recorded set follow the replicas.
 func (m *Manager) updateWitnessSet(ctx context.Context) error {
 	var recorded metadata.WitnessSets
 	var present []metadata.Witness
 	m.leader.View(func(state *metadata.State) { recorded, present = state.GetWitnessSets(), state.ListPresentWitnesses() })
 	if len(recorded.Next) == 0 {
-		if len(present) == 0 || slices.Equal(recorded.Current, present) {
+		if len(present) == 0 || slices.Equal(recorded.Current, present) || slices.ContainsFunc(present, m.awaitsDiskRecord) {
 			return nil
 		}
 		if _, err := metastore.Propose(m.leader, metadata.AnnounceWitnessSet{}); err != nil {
