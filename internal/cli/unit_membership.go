@@ -199,11 +199,13 @@ A slot that has left a unit, and keeps its copy, returns to that unit.`,
 
 // newAddReplicaRequest prefers the unit of a slot's copy, because the description has only its first unit.
 func newAddReplicaRequest(ctx context.Context, client *admin.Client, description *deployment.Description, name string) (admin.AddUnitReplicaRequest, error) {
+	lookupError := newUndescribedError("replica", name)
 	for _, machine := range description.ListMachines() {
 		if index := slices.IndexFunc(machine.Slots, func(slot config.Slot) bool { return slot.Name == name }); index >= 0 {
 			if unit, err := fetchSlotUnit(ctx, client, name); err != nil || unit != "" {
 				return admin.AddUnitReplicaRequest{Unit: unit, Replica: machine.Slots[index].UnitReplica}, err
 			}
+			lookupError = fmt.Errorf("slot %q has no copy of a unit; only healing assigns a free slot, after its timeout and unless it is paused", name)
 		}
 	}
 	for _, unit := range description.ListLogicalUnits() {
@@ -211,7 +213,7 @@ func newAddReplicaRequest(ctx context.Context, client *admin.Client, description
 			return admin.AddUnitReplicaRequest{Unit: unit.Name, Replica: unit.Replicas[index]}, nil
 		}
 	}
-	return admin.AddUnitReplicaRequest{}, newUndescribedError("replica", name)
+	return admin.AddUnitReplicaRequest{}, lookupError
 }
 
 // fetchSlotUnit returns the unit of which the named slot has a copy, or "".
