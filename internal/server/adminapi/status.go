@@ -83,7 +83,7 @@ func (l leader) summarizeCluster() admin.Status {
 func (l leader) listFullUnitWarnings() (warnings []string) {
 	for _, unit := range l.state.ListUnits() {
 		if l.state.LacksLayerHeadroom(unit.ID) {
-			const format = "unit %s has snapshots or clones and is %.0f%% full; at 100%% their overwrites fail, so delete snapshots there, or move images with 'fencefs image relocate', after 'fencefs image flatten' for a clone"
+			const format = "unit %s has snapshots or clones and is %.0f%% full; at 100%% their overwrites fail, so delete snapshots there, or move a clone with 'fencefs image flatten NAME --to UNIT', or another image with 'fencefs image relocate NAME --to UNIT'"
 			warnings = append(warnings, fmt.Sprintf(format, unit.Name, describeSpace(l.state.GetUnitSpace(unit.ID)).UsedPercent()))
 		}
 	}
