@@ -29,6 +29,7 @@ func TestPackagedBinaryRunsACluster(t *testing.T) {
 		"usr/share/fencefs/alerts.yml",
 		"usr/share/doc/fencefs/README.md",
 		"usr/share/doc/fencefs/docs/guarantees.md",
+		"usr/share/doc/fencefs/journal/README.md",
 	} {
 		if info, err := os.Stat(filepath.Join(root, path)); err != nil || info.Size() == 0 {
 			t.Errorf("the package lacks %s", path)
