@@ -12,20 +12,26 @@ func (n *inode) startAllocation(request *Request) (prerequisite step, isStarted 
 	}
 	request.file.run.include(request) // It ends a run of discards, which would free this range again.
 	n.discards.RecordUse(request.remaining)
-	if !n.cache.IsWritten(request.remaining) || n.log.NeedsCommit() || n.hasLayeredExtent(request.remaining) { // An extent that is cached as written may be uncommitted.
+	if !n.cache.IsWritten(request.remaining) || n.log.NeedsCommit() || n.hasLayeredDiscard(request.remaining) { // An extent that is cached as written may be uncommitted.
 		return n.startRemapping(request)
 	}
 	n.complete(request, nil)
 	return nil, true
 }
 
-// hasLayeredExtent reports whether a cached extent of fileRange has a handle. The server keeps such an extent
-// at a discard, but frees it after the deletion of a snapshot, unless it learns of a later allocation.
-func (n *inode) hasLayeredExtent(fileRange base.FileRange) bool {
-	for extent := range n.cache.Extents.Clip(fileRange) {
-		if handle, _ := base.SplitAddress(extent.Storage); handle != base.PlainHandle {
-			return true
+// recordLayeredDiscards precedes a deallocation of blocks. The server keeps those that have a handle, but
+// frees them after the deletion of a snapshot, unless it learns of a later allocation.
+func (n *inode) recordLayeredDiscards(blocks base.FileRange) {
+	for extent := range n.cache.Extents.Clip(blocks) {
+		if handle, _ := base.SplitAddress(extent.Storage); extent.State != base.NoneData && handle != base.PlainHandle {
+			n.layeredDiscards.Insert(base.Extent{Range: extent.Range, State: base.NoneData})
 		}
+	}
+}
+
+func (n *inode) hasLayeredDiscard(fileRange base.FileRange) bool {
+	for range n.layeredDiscards.Clip(fileRange) {
+		return true
 	}
 	return false
 }

@@ -75,6 +75,7 @@ func (n *inode) startFreeingDeferredRanges(*Request) error {
 	var group errgroup.Group
 	for _, blocks := range n.discards.TakeDeferred(maxConcurrentDeallocations) {
 		stateID := n.writers[0].stateID
+		n.recordLayeredDiscards(blocks)
 		n.invalidateExtents(blocks)
 		n.cache.InsertHole(blocks)
 		group.Go(func() error { return e.Server.DeallocateUnderLayout(n.client.lifetime, n.id, stateID, blocks) })

@@ -10,6 +10,7 @@ import (
 	"github.com/fencefs/fencefs/client/internal/session"
 	"github.com/fencefs/fencefs/client/internal/writeback"
 	"github.com/fencefs/fencefs/internal/base"
+	"github.com/fencefs/fencefs/internal/extentio"
 	"github.com/fencefs/fencefs/internal/nfs/nfsclient"
 )
 
@@ -68,10 +69,12 @@ type inode struct {
 	expectedUnits []base.UnitID // Those of the file at its latest open for writing.
 	cache         layout.Cache
 	discards      layout.DiscardPolicy
-	recalls       []nfsclient.Recall
-	holder        *File         // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
-	unnamedGrant  *unnamedGrant // Nil once any layout stateid has been seen.
-	rollback      rollbackDetector
+	// layeredDiscards has the ranges of recordLayeredDiscards that no allocation has followed.
+	layeredDiscards extentio.Map
+	recalls         []nfsclient.Recall
+	holder          *File         // It has taken the image, with a layout of all of it if its writes are retained. It may be nil.
+	unnamedGrant    *unnamedGrant // Nil once any layout stateid has been seen.
+	rollback        rollbackDetector
 	// Until these times, a request that lacks a layout or a session goes through the server.
 	mediateReadsUntil, mediateWritesUntil time.Time
 

@@ -21,6 +21,11 @@ func (n *inode) startRemapping(request *Request) (prerequisite step, isStarted b
 		n.mustRetryBlocked = true
 		return n.block(request)
 	}
+	if request.Operation == OperationAllocate {
+		n.layeredDiscards.Remove(blocks)
+	} else {
+		n.recordLayeredDiscards(blocks)
+	}
 	n.invalidateExtents(blocks)
 	ctx, stateID, fileRange, deallocationDone := n.client.lifetime, request.file.stateID, request.remaining, n.deallocationDone
 	session, isAllocation, isWidened := n.epoch.Server, request.Operation == OperationAllocate, request.isWidened()

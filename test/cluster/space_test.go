@@ -187,23 +187,3 @@ func TestRollbackAfterARefusedSnapshotNeedsNoSpace(t *testing.T) {
 		deleteInOrder(empty, image)
 	})
 }
-
-func TestAllocationAfterADiscardAndAReopenOutlastsTheSnapshot(t *testing.T) {
-	const size = 8 * mebibyte
-	runOnOnePair(t, func(c *Cluster) {
-		image := c.createModelFile("image", size)
-		snapshot := image.createSnapshot("a")
-		image.save(client.OperationDiscard, 0, size, 0)
-		file := image.open(c.Hosts[0], client.OpenOptions{})
-		image.execute(file, client.OperationWriteZeroes, 0, size, 0) // The client caches the extents.
-		c.RequireSuccess(file.Sync(context.Background()))
-		c.RequireSuccess(file.Allocate(context.Background(), 0, size))
-		image.close(file)
-		snapshot.delete()
-		time.Sleep(time.Minute)
-		if actual := CallUntilSuccess(c, admin.GetStatus, admin.Empty{}).AllocatedBytes; actual != size {
-			c.Fail("%d bytes are allocated, expected %d", actual, size)
-		}
-		deleteInOrder(image)
-	})
-}

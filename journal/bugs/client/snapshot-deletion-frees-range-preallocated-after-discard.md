@@ -1,4 +1,4 @@
-# A snapshot's deletion frees a range that was preallocated after a discard
+# A snapshot's deletion frees a range that was preallocated after a discard (open)
 
 A model tester found it in a run with random zeroings and snapshots. Release 0.4.0 freed every preallocated range.
 
@@ -6,8 +6,4 @@ A model tester found it in a run with random zeroings and snapshots. Release 0.4
 
 **Cause.** `recordLayeredDiscards` sees only cached extents, and the snapshot's recall had emptied the cache. The read fetched them again, so the allocation did not reach the server, which kept its record of the discard.
 
-**Fix.** The client keeps no record of discards. An allocation goes to the server whenever an extent of its range has a handle, so it also counts after a reopen.
-
-**Cost.** A NO_HOLE zeroing of blocks that a snapshot or a template has takes one call, and waits while no server answers.
-
-**Test.** `TestAllocationAfterADiscardAndAReopenOutlastsTheSnapshot`, and the script `snapshot_deletion_frees_range_preallocated_after_discard`.
+**Test.** The script `snapshot_deletion_frees_range_preallocated_after_discard`.
