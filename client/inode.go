@@ -49,6 +49,7 @@ type inode struct {
 	waiting          requestQueue // Not started yet.
 	blocked          []*Request   // In the order of submission, before those in waiting.
 	mustRetryBlocked bool         // The next event may let a blocked request start.
+	spaceTimerCount  int          // The running timers of delaySpaceRetry.
 	completed        requestQueue // OnComplete not called yet.
 	isDelivering     bool
 	// lastStarted is the newest incomplete request with a Progress. Only it can have a saved part and an unsent one.
@@ -219,6 +220,8 @@ func (n *inode) startRequest(request *Request) (prerequisite step, isStarted boo
 			return nil, false
 		}
 		return n.afterDrain((*inode).closeFile), false
+	case request.lacksSpace && n.spaceTimerCount > 0:
+		return n.block(request)
 	case file.session != n.epoch.Server:
 		return n.startOpen(request)
 	case n.mustFollowRead(request):
@@ -295,9 +298,12 @@ func (n *inode) startStep(next step, request *Request) {
 func (n *inode) runStep(current step, request *Request) {
 	err := current(n, request)
 	n.epoch.CheckRevocation(err)
+	lacksSpace := mustWaitForSpace(request, err)
 	if retry.IsTransient(err) {
 		n.client.config.Logger.Debug("retrying", "file", n.id, "error", err)
-		n.stepDelay.Wait(n.client.lifetime)
+		if !lacksSpace {
+			n.stepDelay.Wait(n.client.lifetime)
+		}
 		err = nil
 	} else {
 		n.stepDelay = 0
@@ -308,6 +314,8 @@ func (n *inode) runStep(current step, request *Request) {
 	if request != nil {
 		if err != nil {
 			request.finish(err)
+		} else if lacksSpace {
+			n.delaySpaceRetry(request)
 		}
 		if len(n.recalls) > 0 && n.isUsable() {
 			n.startWaitingRequests() // As in advance.

@@ -18,7 +18,7 @@ import (
 // it would let a repeated sync succeed without it. So the records stay in the log,
 // which becomes a mediated one, and IsRejected holds. Until the server has saved them:
 //
-//   - A sync tries them again, and fails with the rejection. While the leader is freeing space for them, it repeats that instead.
+//   - A sync tries them again, and fails with the rejection. While the leader is freeing space for them, it repeats that instead: see returning_space.go.
 //   - A mutation goes through the server at once, so it gets its own result and
 //     the log does not grow. It removes what it overwrites from the log.
 //   - A read of their ranges by their own File gets their data, once the server has confirmed

@@ -101,6 +101,7 @@ type requestState struct {
 	isConfirmed       bool // It is a sync, or a read of holes, that needs no further proof (safety rule 12).
 	isBackgroundClose bool // It is a close that other Files' requests may pass.
 	ownsProgress      bool // Progress describes this attempt, and no unresolved earlier one.
+	lacksSpace        bool // An attempt has failed for lack of space that is being freed.
 	isFinished        bool // Finished while waiting; err is its result.
 	err               error
 

@@ -132,3 +132,47 @@ func TestOverwriteFailsOnceACleanupHasFreedTooLittle(t *testing.T) {
 		u.requireOverwrite()
 	})
 }
+
+func TestReadPassesRequestsThatWaitForSpace(t *testing.T) {
+	runOnFullUnit(t, func(*fullUnit) {}, func(u *fullUnit) {
+		u.image.execute(u.file, client.OperationWrite, u.end, 2*mebibyte, 3)
+		if err := u.file.Sync(context.Background()); !errors.Is(err, client.ErrNoSpace) {
+			u.Fail("the sync returned %v, expected %v", err, client.ErrNoSpace)
+		}
+		defer u.ListReplicas()[0].SlowDisk(20*time.Millisecond, 100)()
+		u.snapshot.delete()
+
+		offset := int64(u.end + 2*mebibyte)
+		read := &client.Request{Operation: client.OperationRead, Offset: fullUnitImageSize - 4096, Data: make([]byte, 4096)}
+		overlappingRead := &client.Request{Operation: client.OperationRead, Offset: offset, Data: make([]byte, mebibyte)}
+		requests := []*client.Request{
+			{Operation: client.OperationSync},
+			{Operation: client.OperationWrite, Offset: offset, Data: slices.Repeat([]byte{4}, mebibyte)},
+			{Operation: client.OperationWriteZeroes, Offset: offset, Length: 4096},
+			overlappingRead,
+			read,
+		}
+		copy(u.image.expected[offset:], requests[1].Data)
+		clear(u.image.expected[offset:][:4096])
+		completed := make(chan *client.Request, len(requests))
+		var errs []error
+		for _, request := range requests {
+			request.OnComplete = func(request *client.Request, err error) {
+				errs = append(errs, err)
+				completed <- request
+			}
+		}
+		u.file.Submit(requests...)
+		first := <-completed
+		for range requests[1:] {
+			<-completed
+		}
+		u.RequireSuccess(errors.Join(errs...))
+		if first != read {
+			u.Fail("the %v at offset %d completed first, expected the read at offset %d", first.Operation, first.Offset, read.Offset)
+		}
+		if !slices.Equal(overlappingRead.Data, u.image.expected[offset:][:mebibyte]) {
+			u.Fail("the read at offset %d does not return the result of the write and the zeroing before it", offset)
+		}
+	})
+}

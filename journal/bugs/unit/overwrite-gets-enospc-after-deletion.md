@@ -17,7 +17,7 @@ CI found it, as a rare failure of `rollback_on_full_disk_blocks_image`, and so d
 The client keeps the writes, answers recalls, and repeats them instead of failing its syncs. Otherwise the leader sends the pools' limits and writes once more, and only that result is final.
 An allocation of such a write gets the same status, since it blocked the cleanup's recall in the same way.
 
-**Cost.** None until a write is rejected. Then one control request for each unit, and one more write. `ENOSPC` comes only after the running cleanups, even if those free nothing, and the image's later requests wait behind the sync.
+**Cost.** None until a write is rejected. Then one control request for each unit, and one more write. `ENOSPC` comes only after the running cleanups, even if those free nothing. [Later requests pass the sync](../client/wait-for-cleanup-blocks-reads.md), except for a close.
 
 **Limits.** Linux hosts do not wait. A file system that is smaller than its unit gets the space of freed extents only when they are zeroed, which no write waits for.
 
