@@ -133,14 +133,23 @@ func TestOverwriteFailsOnceACleanupHasFreedTooLittle(t *testing.T) {
 	})
 }
 
+// The cleanup of another image cannot end, because it needs the layout of a paused host.
 func TestReadPassesRequestsThatWaitForSpace(t *testing.T) {
-	runOnFullUnit(t, func(*fullUnit) {}, func(u *fullUnit) {
+	var other, otherSnapshot *modelFile
+	prepare := func(u *fullUnit) {
+		other = u.createModelFile("other", mebibyte)
+		otherSnapshot = other.createSnapshot("a")
+	}
+	runOnFullUnit(t, prepare, func(u *fullUnit) {
+		otherFile := other.open(u.Hosts[1], client.OpenOptions{})
+		_, err := otherFile.ReadAt(make([]byte, 4096), 0)
+		u.RequireSuccess(err)
 		u.image.execute(u.file, client.OperationWrite, u.end, 2*mebibyte, 3)
 		if err := u.file.Sync(context.Background()); !errors.Is(err, client.ErrNoSpace) {
 			u.Fail("the sync returned %v, expected %v", err, client.ErrNoSpace)
 		}
-		defer u.ListReplicas()[0].SlowDisk(20*time.Millisecond, 100)()
-		u.snapshot.delete()
+		resumeHost := u.Hosts[1].Pause()
+		otherSnapshot.delete()
 
 		offset := int64(u.end + 2*mebibyte)
 		read := &client.Request{Operation: client.OperationRead, Offset: fullUnitImageSize - 4096, Data: make([]byte, 4096)}
@@ -164,12 +173,17 @@ func TestReadPassesRequestsThatWaitForSpace(t *testing.T) {
 		}
 		u.file.Submit(requests...)
 		first := <-completed
+		time.Sleep(time.Second)
+		earlyCount := len(completed)
+		u.filler.delete()
+		resumeHost()
 		for range requests[1:] {
 			<-completed
 		}
 		u.RequireSuccess(errors.Join(errs...))
-		if first != read {
-			u.Fail("the %v at offset %d completed first, expected the read at offset %d", first.Operation, first.Offset, read.Offset)
+		other.close(otherFile)
+		if first != read || earlyCount > 0 {
+			u.Fail("the %v at offset %d and %d more requests completed without space, expected only the read at offset %d", first.Operation, first.Offset, earlyCount, read.Offset)
 		}
 		if !slices.Equal(overlappingRead.Data, u.image.expected[offset:][:mebibyte]) {
 			u.Fail("the read at offset %d does not return the result of the write and the zeroing before it", offset)
