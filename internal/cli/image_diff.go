@@ -240,6 +240,9 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 		return fmt.Errorf("the stream starts from another snapshot named %q: its content id is %s, and that of image %q is %s; export from a snapshot that both have, or pass --trust-base if the two are equal",
 			d.stream.FromSnapshot, d.stream.FromID, d.name, olderID)
 	}
+	if err := d.checkSectorSize(ctx); err != nil {
+		return err
+	}
 	if err := d.renameToOwnName(ctx, false); err != nil {
 		return err
 	}
@@ -272,6 +275,16 @@ func (d diffImport) updateImage(ctx context.Context, connection *client.Client, 
 		return fmt.Errorf("%w; image %q may have a part of the stream, so %s", err, d.name, d.describeUndo())
 	}
 	return d.createSnapshot(ctx, writer)
+}
+
+// checkSectorSize accepts a stream without a sector size, which Ceph and release 0.4.0 write for any image.
+func (d diffImport) checkSectorSize(ctx context.Context) error {
+	image, err := admin.GetImage.Call(ctx, d.client, admin.NameRequest{Name: d.name})
+	if err == nil && d.stream.SectorSize != 0 && d.stream.SectorSize != image.SectorSizeBytes {
+		return fmt.Errorf("image %q has sectors of %d bytes, and the stream's source has %d; import a full stream into a new image, or a full copy with --sector-size=%[3]d",
+			d.name, image.SectorSizeBytes, d.stream.SectorSize)
+	}
+	return err
 }
 
 // takeImage gives image the size, and returns its attachment. If it finds another one, the writes and the sync that follow fail.

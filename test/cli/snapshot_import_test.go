@@ -118,4 +118,6 @@ func TestRestoredImageKeepsItsSectorSize(t *testing.T) {
 		runWithInput(t, cli, []byte(cli.RunCLI("image", "export-diff", source, "-")), "image", "import-diff", "-", target)
 		require.Equal(t, queryJSON[admin.ImageDetails](t, cli, "image", "info", target).SectorSizeBytes, 4096)
 	}
+	cli.RunCLI("image", "create", "existing", "--size=1MiB")
+	requireInputFailure(t, cli, []byte(cli.RunCLI("image", "export-diff", "vm1@a", "-")), "--sector-size=4096", "image", "import-diff", "-", "existing")
 }

@@ -1,4 +1,4 @@
-# `import-diff` ignores the stream's sector size in an existing image (open)
+# `import-diff` ignores the stream's sector size in an existing image
 
 A model tester found it.
 
@@ -6,4 +6,6 @@ A model tester found it.
 
 **Cause.** Only `createImage` reads the stream's `SectorSize`. `updateImage` does not compare it with the image's.
 
-**Test.** The script `import_diff_ignores_sector_size`.
+**Fix.** `updateImage` refuses a stream whose sector size differs from the image's. A stream of an image with 512-byte sectors has none, like Ceph's, so any image accepts it.
+
+**Tests.** `TestRestoredImageKeepsItsSectorSize`, and the script `import_diff_ignores_sector_size`.
