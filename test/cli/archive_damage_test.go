@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/fencefs/fencefs/internal/metadata"
 	"github.com/fencefs/fencefs/internal/require"
 	"github.com/fencefs/fencefs/internal/server/units"
 	"github.com/fencefs/fencefs/internal/testcluster"
@@ -39,6 +41,12 @@ func TestReplacedSecretRewritesEveryLabel(t *testing.T) {
 	o.RunCLI("unit", "add", "san0", "--url", startThirdPartyUnit(t))
 	o.importImage("vm1", "san0", data)
 	o.waitForMembers(3)
+	testcluster.WaitUntil(t, "san0, which has its own failure domain, has replaced a member", func() bool {
+		state := o.readState()
+		thirdParty, _ := state.LookupUnit("san0")
+		return thirdParty.Archive.IsMember && slices.ContainsFunc(state.ListUnits(), func(unit metadata.Unit) bool { return !unit.Archive.HasAreas() })
+	})
+	o.waitForZeroing() // A later batch would rewrite the label without the message.
 	server := o.Servers[0]
 	server.Kill()
 	secret, secretPath := bytes.Repeat([]byte("new secret"), 4), filepath.Join(filepath.Dir(server.ConfigPath), "cluster.secret")

@@ -62,7 +62,10 @@ func (s *archiveStatus) isStalled() bool { return s.getWaitDuration() > archiveS
 // updateWaitTime starts or ends the wait of a unit's writer. A unit that has released its areas
 // has no work, so it is passed over only if it had failed or stalled by then.
 func (s *archiveStatus) updateWaitTime(hasAreas, isMember bool, requestedIndex uint64) {
-	isPassedOver := (s.failure.Load() != nil || s.isStalled()) && s.getWaitDuration() <= archiveRetryInterval
+	failure, isSelected := s.failure.Load(), s.isSelected.Load()
+	// Every new unit lacks an area until its first zeroing, and can lose its selection meanwhile.
+	hasFailed := failure != nil && (!errors.Is(failure.err, errNoArea) || isSelected == nil || *isSelected)
+	isPassedOver := (hasFailed || s.isStalled()) && s.getWaitDuration() <= archiveRetryInterval
 	switch {
 	case hasAreas && s.archived.getIndex() < requestedIndex:
 		s.waitTime.CompareAndSwap(nil, new(time.Now()))

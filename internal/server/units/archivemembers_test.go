@@ -64,6 +64,19 @@ func TestLabelSparesTheSlotsThatAClosedReuseLogNeeds(t *testing.T) {
 	}
 }
 
+// A new unit lacks space until its first zeroing, and another can get its areas first.
+func TestLackOfAnAreaStartsAStallOnlyWhileTheUnitIsSelected(t *testing.T) {
+	for _, isSelected := range []bool{false, true} {
+		var status archiveStatus
+		status.isSelected.Store(&isSelected)
+		status.recordFailure(errNoArea)
+		status.updateWaitTime(false, false, 0)
+		if isWaiting := status.waitTime.Load() != nil; isWaiting != isSelected {
+			t.Errorf("the wait continues: %t, expected %t", isWaiting, isSelected)
+		}
+	}
+}
+
 func TestReleasedUnitIsPassedOverOnlyIfItHadStalled(t *testing.T) {
 	for holdDuration, isStalled := range map[time.Duration]bool{archiveStallTimeout / 2: false, 2 * archiveStallTimeout: true} {
 		synctest.Test(t, func(t *testing.T) {

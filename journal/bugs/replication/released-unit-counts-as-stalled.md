@@ -12,3 +12,6 @@ the other, thus counted as stalled from 3 s to 30 s later. That this happened in
 **Test.** `TestReleasedUnitIsPassedOverOnlyIfItHadStalled`.
 
 **Cost.** None.
+
+**A second cause.** The test failed in the same way again. A selected unit records, without a log line, that it lacks an area until its first zeroing. If another unit took its turn meanwhile,
+that failure made it count as stalled from 3 s to 30 s later. It now counts only while the unit is selected (`TestLackOfAnAreaStartsAStallOnlyWhileTheUnitIsSelected`). This cause is inferred too.
