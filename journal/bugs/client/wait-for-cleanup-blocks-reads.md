@@ -11,6 +11,7 @@ The server has answered each attempt, so none lands late. All such requests shar
 
 **Cost.** None until a unit is full. The write then ends up to 250 ms after its space has returned. Other requests still wait during each attempt.
 
-**Still open.** A close waits for the requests before it and for their space, and the next open waits for that close.
+**Still open.** A close waits for the requests before it and for their space, and by the code the next open waits for that close.
+We have no script for that: after the fix, the next NBD guest of the same host opened, read and trimmed the image within 15 s.
 
 **Test.** `TestReadPassesRequestsThatWaitForSpace`, and the script `wait_for_cleanup_blocks_reads`.
