@@ -183,7 +183,8 @@ func (c SetAttributes) apply(s *State) (File, error) {
 	}
 	if size := c.Attributes.Size; size != nil && *size != file.Size {
 		if *size < file.Size {
-			if err := cmp.Or(checkUnlayered(file, "shrunk"), s.checkNoOtherReader(file, c.Client), s.checkNoOtherGuest(file, c.Attachment)); err != nil {
+			if err := cmp.Or(checkUnlayered(file, "shrunk"), s.checkNoOtherReader(file, c.Client), s.checkNoOtherGuest(file, c.Attachment),
+				s.checkNoOtherNamedUser(file, c.Client)); err != nil {
 				return file, err
 			}
 			if err := s.truncate(c.Requester, c.File, *size); err != nil {

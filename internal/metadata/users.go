@@ -160,6 +160,22 @@ func (s *State) checkNoOtherReader(file File, client base.ClientID) error {
 	return s.checkNoUser(file, func(user User) bool { return user.isReader() && user.Client.ID != client })
 }
 
+// checkNoOtherNamedUser precedes the truncation of an ordinary file by client. In the root directory that may be a shared image.
+func (s *State) checkNoOtherNamedUser(file File, client base.ClientID) error {
+	if !s.recordsLostOpens() || file.IsImage {
+		return nil
+	}
+	err := s.checkNoUser(file, func(user User) bool { return user.needsName(file) && user.Client.ID != client })
+	if err != nil { // Only then is the directory searched.
+		for _, entry := range s.entriesByName.Scan(RootID) {
+			if entry.File == file.ID {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // recordLostOpens precedes the deletion of the opens of client.
 func (s *State) recordLostOpens(client Client) {
 	if !s.outlivesClient(client) {

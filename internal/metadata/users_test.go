@@ -88,6 +88,23 @@ func TestTruncationOfAnImageIsRefusedBesideAReader(t *testing.T) {
 	requireError(f.fixture, SetAttributes{Requester: f.holder, File: f.image, Attributes: Attributes{Size: new(uint64(mebibyte))}}, ErrInUse)
 }
 
+func TestTruncationOfASharedImageIsRefusedBesideANamedUser(t *testing.T) {
+	for owner, expected := range map[string]error{"guest": ErrInUse, base.AnonymousOwnerPrefix + "1": nil} {
+		f := newImageFixture(t)
+		open := f.openUnattached(f.hosts[1], "shared", owner, true)
+		newResize := func(client Client, size uint64) SetAttributes {
+			return SetAttributes{Requester: Requester{Client: client.ID}, File: open.File, Attributes: Attributes{Size: &size}}
+		}
+		mustApply(f.fixture, newResize(f.hosts[1], 2*mebibyte))
+		mustApply(f.fixture, newResize(f.hosts[0], 4*mebibyte))
+		if expected == nil {
+			mustApply(f.fixture, newResize(f.hosts[0], mebibyte))
+		} else {
+			requireError(f.fixture, newResize(f.hosts[0], mebibyte), expected)
+		}
+	}
+}
+
 func TestResumptionByAnotherProcessRecallsTheLayout(t *testing.T) {
 	f := newImageFixture(t)
 	second := f.connectIdentity(ClientIdentity{Host: "host0", Owner: "second"})

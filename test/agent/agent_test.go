@@ -200,10 +200,12 @@ func TestAgentSurvivesBlockStatusOfATruncatedFile(t *testing.T) {
 	other, err := client.Dial(t.Context(), client.Config{Servers: cluster.AdminConfig.NFSAddresses, TLS: cluster.NewHostTLSConfig("other")})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = other.Close(t.Context()) })
-	require.NoError(t, other.Create(t.Context(), imageName, client.CreateOptions{Size: 8 << 20, Shared: true}))
-	file, err := other.Open(t.Context(), imageName, client.OpenOptions{})
+	const path = "directory/file" // In the root directory its truncation would be refused.
+	require.NoError(t, other.CreateDirectory(t.Context(), "directory"))
+	require.NoError(t, other.Create(t.Context(), path, client.CreateOptions{Size: 8 << 20, Shared: true}))
+	file, err := other.Open(t.Context(), path, client.OpenOptions{})
 	require.NoError(t, err)
-	guest := startQEMUIO(t, cluster.Agents[0])
+	guest := startQEMUIOOnSocket(t, cluster.Agents[0].NBDSocket, path)
 	require.NoError(t, file.Truncate(t.Context(), 1<<20))
 
 	guest.runCommands("write -P 1 0 4k") // Its layout tells the agent the new size.

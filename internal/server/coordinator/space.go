@@ -139,9 +139,7 @@ func (c *Coordinator) SetAttributes(ctx context.Context, requester Requester, id
 	}
 	previous, _ := c.getFile(id)
 	if *attributes.Size < previous.Size {
-		if previous.IsImage {
-			c.ReleaseEndedUsers(ctx, id)
-		}
+		c.ReleaseEndedUsers(ctx, id)
 		if err = checkFreesAccepted(ctx, c, a, tail, command); err != nil {
 			return file, err
 		}
