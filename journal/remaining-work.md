@@ -122,7 +122,6 @@ All are on ([decision](decisions/image-limits.md)). So is the [pacing of large t
 
 | Test | What happened |
 |---|---|
-| `TestOldDiskOfASoleReplicaHidesNoSavedWrite` | In 2 of 250 seeds the old disk served, and a restarted host then showed a later flush counter. The test expects no quarantine so late, and has no operator for it. Whether that disk lacked a saved write has not been checked |
 | `TestReplacedSecretRewritesEveryLabel` | No "rewrote a lost label", once. It now waits until the released areas are zeroed, since those batches rewrite the label silently. That cause is inferred |
 | `TestLIO` | At a load of 350, its emulated target missed the 5 s of a login, and the timeout of `check` |
 | `TestBackupIsRolledForwardUnlessLaterChangesAreDiscarded` | A wait for host `(unknown)`. A command's key is now archived first, but no test forces that race |

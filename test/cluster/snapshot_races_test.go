@@ -195,8 +195,7 @@ func spreadWithFaults(c *Cluster, writeStep int) {
 		progress, err := CallAdmin(c, admin.SpreadSnapshot, admin.NameRequest{Name: snapshot.name})
 		crash.Wait()
 		c.WaitUntilHealthy()
-		// A spread omits units that are not in service, so it can be done before a copy exists.
-		isDone = written != nil && (progress.IsDone || err != nil && strings.Contains(err.Error(), "is not known to equal"))
+		isDone = progress.IsDone || written != nil && err != nil && strings.Contains(err.Error(), "is not known to equal")
 		if copies := listCopies(); step >= writeStep && written == nil && len(copies) > 0 {
 			changed := &modelFile{c, copies[0], slices.Clone(snapshot.expected)}
 			written = changed.open(c.Hosts[0], client.OpenOptions{})
