@@ -137,7 +137,7 @@ func (l leader) diagnoseUnit(unit metadata.Unit) (finding admin.Finding, isWaiti
 		finding.Loss = "nothing, unless another server has been reverted to a snapshot: then any writes that a silent replica saved alone"
 	case units.WaitForLaterUnit:
 		finding.Cause = "a host has used a later unit that the restore did not find, so the restored metadata is old"
-		finding.Remedy = "stop the units that had been removed, list the present ones in config.toml, and repeat 'fencefs server restore'. If those are lost, repeat it with --accept-data-loss"
+		finding.Remedy = "stop the units that had been removed, list the present ones in config.toml, and repeat 'fencefs server restore'. If those are lost, repeat it with --accept-data-loss. Then reboot each host that refuses the cluster"
 		finding.Loss = "the changes since the last restore. With that flag, the changes that only the later units have"
 	case units.WaitForRestore:
 		finding.Cause = "it has reused blocks or begun epochs that the servers do not know of, so their disks are old"
